@@ -11,15 +11,16 @@ import signal
 import subprocess
 import threading
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from ..kinds.purges import files_with
-from ..nights.clients import DATASET, TAGS_MAX, Clients, Event, Step
+from ..nights.clients import DATASET, REFUSED, TAGS_MAX, Clients, Event, Step
 from ..nights.dumps import NAMESPACE, Dump, row
 from ..progress import Unmet
 from ..trial import Trial
-from . import registry
+from . import guards, registry, tables
 from .follower import Follower
 
 
@@ -33,7 +34,7 @@ class Consortium(Clients):
         self.backups: list[Event] = []
         self.purged: list[str] = []
         self.next_record = 0
-        self.may_have_lost_tags = False
+        self.may_have_lost_tags = self.has_left_the_cluster = False
         # While this is held, no command starts, and no client picks a node.
         self.gate = threading.RLock()
         self._untagging = threading.Lock()
@@ -41,7 +42,7 @@ class Consortium(Clients):
 
     def steps(self) -> list[tuple[Step, float]]:
         writers: list[tuple[Step, float]] = [(self.lab_night, 3), (self.clinic_night, 4), (self.registry_night, 3)]
-        writers += [(self.correct, 2), (self.correct, 2), (self.write_erased_donor, 10)]
+        writers += [(self.correct, 2), (self.correct, 2), (partial(tables.night, self), 10), (self.trespass, 6)]
         operator: list[tuple[Step, float]] = [(self.erase, 50), (self.purge, 50), (self.tag, 30), (self.back_up, 30)]
         operator.append((self.delete_lost_tags, 2))
         readers: list[tuple[Step, float]] = [(self.read, 1), (self.read, 1), (self.export, 6), (self.intrude, 10)]
@@ -49,9 +50,8 @@ class Consortium(Clients):
 
     def stop(self) -> None:
         """A trial that breaks off needs the records too."""
-        was_running = not self._stopped.is_set()
         super().stop()
-        if was_running:
+        if not self.has_left_the_cluster:
             with suppress(Unmet):
                 self.read_all_records()
 
@@ -70,6 +70,11 @@ class Consortium(Clients):
             self.delete_lost_tags(random.Random())
             return super().send(*commands) | {"start": outcome["start"]}
         return outcome
+
+    def _run(self, words: list[str]) -> tuple[int | None, str]:
+        """A 403 ends a command with 1, but is a refusal too."""
+        code, said = super()._run(words)
+        return REFUSED if code == 1 and "(HTTP 403)" in said else code, said
 
     def interrupt(self, share: float, rng: random.Random) -> None:
         """Kills commands. Their clients repeat them."""
@@ -122,10 +127,10 @@ class Consortium(Clients):
         if dump.source != registry.NAME:
             return super().release(dump, rng, form, draft)
         batch, texts = f"{dump.source}-{dump.number}", registry.files(dump, rng.randint(3, 24), rng)
-        paths = [self._write(f"{batch}-{n}.nq" + rng.choice(["", ".gz"]), text) for n, text in enumerate(texts)]
+        paths = [self.write(f"{batch}-{n}.nq" + rng.choice(["", ".gz"]), text) for n, text in enumerate(texts)]
         ingest = ["ingest", "--source", dump.source, *(["--draft", draft] if draft else [])]
         if form == "patch":
-            patch = self._write(f"{batch}.rdfp", registry.patch(self.heads[dump.source], dump))
+            patch = self.write(f"{batch}.rdfp", registry.patch(self.heads[dump.source], dump))
             outcome = self.send([*ingest, "--id", batch, patch])
         elif form == "parts":
             parts = (["--release", batch, "--part", f"{n}/3", *paths[n::3]] for n in range(3))
@@ -139,10 +144,10 @@ class Consortium(Clients):
         return event
 
     def registry_night(self, rng: random.Random, form: str | None = None) -> None:
-        """Some nights bring a broken download first, and some an older release in a draft that the night overtakes."""
-        head, chosen = self.heads[registry.NAME], form or rng.choice(["files", "parts", "parts", "patch"])
-        if rng.random() < 0.2:
-            self.send_broken_download(head, rng)
+        """Some nights overtake an older release, which waits in a draft."""
+        head = self.heads[registry.NAME]
+        # Only a whole release gives a source a further graph.
+        chosen = form or rng.choice(["files", "parts", "parts", *["patch"] * 2 * registry.has_readings(head)])
         overtaken = None
         if rng.random() < 0.25:
             older = head.following(next(self._numbers), rng, changes_blank_nodes=True)
@@ -152,35 +157,13 @@ class Consortium(Clients):
         event = self.release(dump, rng, chosen)
         if overtaken:
             if event["is_done"]:
-                outcome = self.send(["draft", "publish", overtaken])
-                self.history.add("trespass", **outcome, what="an overtaken draft", batch=f"registry-{older.number}")
+                guards.trespass(self, "an overtaken draft", f"registry-{older.number}", "draft", "publish", overtaken)
             self.send(["draft", "discard", overtaken])
         if event["is_done"] and not (not form and rng.random() < 0.15 and self.withdraw(event["batch"])):
             self.heads[registry.NAME] = dump
 
-    def send_broken_download(self, head: Dump, rng: random.Random) -> None:
-        dump = head.following(next(self._numbers), rng, changes_blank_nodes=True)
-        batch, texts = f"broken-{dump.number}", [it.encode() for it in registry.files(dump, 20, rng)]
-        contents = rng.choice([texts[:1], [*texts[1:], b""], [*texts[1:], texts[0] + b"<a> b .\n"], texts])
-        packed = [gzip.compress(it, 1) for it in contents]
-        if contents is texts:
-            packed[-1] = packed[-1][:-20]
-        paths = [self.trial.cluster.scratch / f"{batch}-{n}.nq.gz" for n in range(len(packed))]
-        for path, content in zip(paths, packed, strict=True):
-            path.write_bytes(content)
-        outcome = self.send(["ingest", "--replace", "--source", registry.NAME, "--id", batch, *map(str, paths)])
-        self.history.add("trespass", **outcome, what="a broken download", batch=batch)
-
-    def write_erased_donor(self, rng: random.Random) -> None:
-        erased = [it["donor"] for it in list(self.history.events) if it["kind"] == "erasure"]
-        for name in rng.sample(erased, min(1, len(erased))):
-            batch = f"return-{next(self._numbers)}"
-            path = self._write(f"{batch}.nt", row("cohort", "member", name) + " .\n")
-            draft = rng.choice([[], ["--draft", batch]])
-            outcome = self.send(["ingest", "--graph", NAMESPACE + "notes", "--id", batch, *draft, path])
-            self.history.add("trespass", **outcome, what="an erased donor", batch=batch)
-            if draft:
-                self.send(["draft", "discard", batch])
+    def trespass(self, rng: random.Random) -> None:
+        rng.choice(guards.ALL)(self, rng)
 
     def publish_draft(self, draft: str) -> bool:
         """If a command that was killed has published it, the next finds no draft. Its release then tells."""
@@ -259,10 +242,12 @@ class Consortium(Clients):
             found = files_with(folder, [word]) if has_any else []
             self.history.add("search", start=start, word=word, place=place, found=found)
 
+    def gone(self) -> list[str]:
+        return [*self.purged, *guards.erased_donors(self)]
+
     def back_up(self, _: random.Random) -> None:
         folder = self.trial.cluster.scratch / f"backup-{next(self._numbers)}"
-        erased = [it["donor"] for it in list(self.history.events) if it["kind"] == "erasure"]
-        gone = [*self.purged, *erased]
+        gone = self.gone()
         backup = self.history.add("backup", **self.send(["backup", str(folder)]), folder=str(folder))
         if backup["is_done"]:
             self.backups.append(backup)
