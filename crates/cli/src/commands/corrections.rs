@@ -97,7 +97,7 @@ pub fn has_no_orphans(client: &tessera_client::Client) -> anyhow::Result<bool> {
     if !page.corrections.is_empty() {
         eprintln!(
             "warning: these corrections stay, and are about records that their sources have dropped, so nothing says whose they are. \
-             Delete their triples, and purge. `tessera corrections --orphaned` lists all:"
+             Erase the subjects that may be this person's, which reaches the tags too, and delete the other triples. `tessera corrections --orphaned` lists all:"
         );
     }
     for correction in &page.corrections {
