@@ -80,3 +80,4 @@ That first made a leak of a refusal, as an independent test showed at once: the 
 ## A source of quads took a failed download
 The check for a tenth asks the closure for the graph's size once an edit may have reached it. No graph has the IRI of a source of quads, so the size was 0 after any edit that names no graph, or whose graphs a purge has erased.
 Adding up the sizes would take a pass over the closure for each of up to 1,000 graphs. The release's own count now stands for as long as any of its graphs holds anything.
+The limit of `admin expect` had the same mistake. It asked that IRI's graph how many triples a predicate or a class had, and 0 is under the least that counts. So only the limit on the whole release held. It now counts in all graphs of the head.

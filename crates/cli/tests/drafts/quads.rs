@@ -1,5 +1,7 @@
 //! Sources of several graphs.
 
+use std::ops::Range;
+
 use tessera_testkit::cluster::wait_until;
 
 use crate::Site;
@@ -177,4 +179,21 @@ fn a_failed_download_is_refused_after_edits_that_name_no_graph_and_after_a_purge
     assert!(site.fails(FEED, &site.quad_file("feed.nq", "", &rows(500))).contains("may lose 5%"));
     site.update("", "DROP ALL");
     assert_eq!(site.feed("", &rows(2)), "g0/p0 g1/p1");
+}
+
+#[test]
+fn the_limit_of_loss_holds_for_each_class_across_the_graphs() {
+    let site = Site::start(1);
+    let hospital = |diagnoses| {
+        let rows = |kind, numbers: Range<usize>| {
+            String::from_iter(numbers.map(|it| format!(":{kind}{it} a :{kind} . ")))
+        };
+        let [first, second] = [0, 100].map(|from| rows("Diagnosis", from..from + diagnoses));
+        site.file("feed.trig", &format!("{first} :a {{ {second} }} :b {{ {} }}", rows("Reading", 0..4000)))
+    };
+    site.ok("admin expect --max-loss 5%", "x:*");
+    site.ok(FEED, &hospital(100));
+    site.ok("run", "");
+    assert!(site.fails(FEED, &hospital(90)).contains("20 of the 200 members of <x:Diagnosis>"));
+    site.ok(FEED, &hospital(96));
 }

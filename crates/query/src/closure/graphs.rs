@@ -215,8 +215,7 @@ impl Closure {
 
     /// As [`Self::size_of`], but it stops counting once the triples are `enough`.
     pub fn size_up_to(&self, iri: Option<&str>, enough: u64) -> Result<u64> {
-        let Some(graph) = self.key_of_graph(iri)? else { return Ok(0) };
-        self.count_up_to([None; 3], graph, enough)
+        self.count_up_to([None; 3], Vec::from_iter(self.key_of_graph(iri)?), enough)
     }
 
     fn key_of_graph(&self, iri: Option<&str>) -> Result<Option<Id>> {
@@ -230,25 +229,30 @@ impl Closure {
         id.map_or(Ok(0), |id| Ok(self.graph_sizes(id, 1)?.get(&id).copied().unwrap_or(0)))
     }
 
-    /// How many triples of a graph have a `predicate`, and an `object` if one is given. It stops counting once those are `enough`.
+    /// How many triples of the graphs with these `iris` have a `predicate`, and an `object` if one is given. It stops counting once those are `enough`.
     pub fn count_in(
         &self,
-        iri: Option<&str>,
+        iris: &[String],
         predicate: &str,
         object: Option<&str>,
         enough: u64,
     ) -> Result<u64> {
-        let graph = iri.map(|iri| format!("<{iri}>"));
-        let terms = [Some(predicate), object, graph.as_deref()];
+        let terms = [Some(predicate), object];
         let keys =
             self.keys(View::Asserted, &Vec::from_iter(terms.iter().flatten().map(|it| it.as_bytes())))?;
         let Some(mut keys) = Option::<Vec<Id>>::from_iter(keys).map(Vec::into_iter) else { return Ok(0) };
-        let [predicate, object, graph] = terms.map(|term| term.and_then(|_| keys.next()));
-        self.count_up_to([None, predicate, object], graph.unwrap_or(Id::UNNAMED_GRAPH), enough)
+        let [predicate, object] = terms.map(|term| term.and_then(|_| keys.next()));
+        let named = Vec::from_iter(iris.iter().map(|iri| format!("<{iri}>")));
+        let mut graphs = self.keys(View::Asserted, &Vec::from_iter(named.iter().map(String::as_bytes)))?;
+        graphs.push(iris.iter().any(|it| it == tessera_rdf::UNNAMED_GRAPH).then_some(Id::UNNAMED_GRAPH));
+        self.count_up_to([None, predicate, object], graphs.into_iter().flatten().collect(), enough)
     }
 
-    fn count_up_to(&self, pattern: Pattern, graph: Id, enough: u64) -> Result<u64> {
-        let (graphs, mut count) = (GraphFilter::among([graph]), 0);
+    fn count_up_to(&self, pattern: Pattern, graphs: Vec<Id>, enough: u64) -> Result<u64> {
+        if graphs.is_empty() {
+            return Ok(0);
+        }
+        let (graphs, mut count) = (GraphFilter::among(graphs), 0);
         let ended = self.quads(&[pattern], &graphs, None, FETCH_ROWS, &mut |matches| {
             count += matches.len() as u64;
             if count >= enough { Err(Error::Cancelled) } else { Ok(()) }

@@ -14,7 +14,7 @@ use tessera_api::{BatchKind, Source};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_node::priority::spawn_in_background;
-use tessera_rdf::{Action, Chunk};
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
 use tessera_spill::HashSorter;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -40,7 +40,8 @@ pub struct Change {
     /// How many come, and how many go.
     pub rows: [u64; 2],
     pub(super) held: u64,
-    pub(super) graph: Option<String>,
+    /// The IRIs of those that the head has.
+    pub(super) graphs: Vec<String>,
     /// Whether the head's first batches were left to the latest version.
     pub(super) is_shown: bool,
     pub(super) kinds: Vec<(Kind, Counts)>,
@@ -205,7 +206,11 @@ impl Batches {
         } else {
             kinds.iter().map(|it| it.1.waiting as u64).sum()
         };
-        Ok(Change { rows: replay.rows, held, graph: release.graph.clone(), is_shown: shown > 0, kinds })
+        let graphs = match last.source.released_graphs() {
+            Some(graphs) => graphs.named.iter().cloned().collect(),
+            None => vec![release.graph.as_deref().unwrap_or(UNNAMED_GRAPH).to_owned()],
+        };
+        Ok(Change { rows: replay.rows, held, graphs, is_shown: shown > 0, kinds })
     }
 
     /// Those of one chunk. If it `is_asked` about, each row has a second one for the latest version.

@@ -20,7 +20,7 @@ impl Batches {
         change: Change,
         limit: Expectation,
     ) -> Result<Option<String>, Error> {
-        let (Change { rows: [came, went], held, graph, is_shown, kinds }, Some(percent)) =
+        let (Change { rows: [came, went], held, graphs, is_shown, kinds }, Some(percent)) =
             (change, limit.max_loss_percent)
         else {
             return Ok(None);
@@ -56,7 +56,7 @@ impl Batches {
                 }
                 let enough = needed.saturating_add_signed(-waiting);
                 let stored = match is_shown {
-                    true => closure.count_in(graph.as_deref(), &predicate, class.as_deref(), enough)?,
+                    true => closure.count_in(&graphs, &predicate, class.as_deref(), enough)?,
                     false => 0,
                 };
                 let held = stored.saturating_add_signed(waiting);
