@@ -5,3 +5,6 @@ No other version is published during a purge, so the latest was not computed aga
 
 To go on without the tag would lose a cited version to a network split. So the purge now fails once those holders count as gone, which is also when the latest version is computed again.
 A new purge gets 503 meanwhile, and no longer 409: the nodes may return. The message says how to give the tag up.
+
+An `erase` that was waiting for such a tag went on waiting after its deletion, and one that had searched a tag failed if that was deleted before the redaction. Its search now gets 410, and the command begins again.
+To skip that version would be quicker, but it might get a tag again, unredacted.

@@ -61,16 +61,33 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     erase(&args, args.terms.in_full()?)
 }
 
+/// Begins again if a tag was deleted meanwhile, so that its version could not be searched or redacted.
 fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     let client = args.connection.client()?;
-    let tagged_versions = || {
-        let tags = client.tags()?.into_values().filter(|it| *it > 0 && !args.drop_tags);
-        anyhow::Ok(BTreeSet::from_iter(tags))
+    let is_gone = |error: &anyhow::Error| {
+        error.downcast_ref::<tessera_client::Error>().is_some_and(|it| matches!(it.status(), Some(404 | 410)))
     };
-    let tags = tagged_versions()?;
+    loop {
+        let tags = tagged_versions(&client, args)?;
+        match erase_with_tags(args, asked.clone(), &tags) {
+            Err(error) if is_gone(&error) && !tags.is_subset(&tagged_versions(&client, args)?) => {
+                eprintln!("A tag has been deleted meanwhile, so the erasure begins again.");
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Those that are to outlive the erasure.
+fn tagged_versions(client: &Client, args: &Args) -> anyhow::Result<BTreeSet<u64>> {
+    Ok(client.tags()?.into_values().filter(|it| *it > 0 && !args.drop_tags).collect())
+}
+
+fn erase_with_tags(args: &Args, asked: Vec<String>, tags: &BTreeSet<u64>) -> anyhow::Result<()> {
+    let client = args.connection.client()?;
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
-    let waves = Waves::find(&client, &asked, (args.unclear, &tags))?;
+    let waves = Waves::find(&client, &asked, (args.unclear, tags))?;
     let (mut unknown, mut is_asserted) = (Mentions::default(), false);
     for wave in waves.iter()? {
         let wave = wave?;
@@ -118,7 +135,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     waves.for_each(|wave| wave.delete(&client))?;
     let progress = Progress::start();
     let deleted = super::run::publish(&client, false, &progress, |_| {})?;
-    if !tagged_versions()?.is_subset(&tags) {
+    if !tagged_versions(&client, args)?.is_subset(tags) {
         ensure!(
             args.yes,
             "deleted, but a version has been tagged meanwhile. Run this again before any purge"
@@ -147,7 +164,9 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     tessera_failpoints::failpoint("erase-after-purge");
     let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), None))?;
     check_erased(&left, &progress)?;
-    tagged_versions()?.into_iter().try_for_each(|version| check_redacted(&client, &terms, version))?;
+    tagged_versions(&client, args)?
+        .into_iter()
+        .try_for_each(|version| check_redacted(&client, &terms, version))?;
     ensure!(
         too_long.is_empty(),
         "the triples are purged, but an alias has over 2 MiB, and no node can be asked whether it was sent again meanwhile"

@@ -1,7 +1,9 @@
 //! A tagged version outlives purges, and loses only what is erased.
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
+use std::process::Stdio;
 
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
@@ -164,6 +166,24 @@ fn no_order_of_steps_leaves_the_erased_in_a_tag() {
     cluster.wait_ready();
     assert_eq!(exported(&cluster, "paper"), expected(1, &["cemile"]));
     assert_on_no_disk(&cluster, "adaline");
+}
+
+#[test]
+fn an_erasure_goes_on_if_a_tag_is_deleted_meanwhile() {
+    let cluster = Cluster::start(TESSERA, 1);
+    release(&cluster, "1?graph=x:g", ":ann :says 'canary' . :ben :says 'kept' .");
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["tag", "paper"]);
+    let mut command = cluster.command(&["erase", "--grace", "0s", "<x:ann>"]);
+    let mut asking =
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(asking.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|it| it.contains("will be redacted")));
+    cluster.tessera(&["tag", "paper", "--delete"]);
+    asking.stdin.take().unwrap().write_all(b"yes\nyes\n").unwrap();
+    let said = Vec::from_iter(lines).join("\n");
+    assert!(asking.wait().unwrap().success() && said.contains("erased: "), "{said}");
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }
 
 #[test]
