@@ -12,14 +12,15 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .first_byte import Cluster
+from .first_byte import LOOK_SECONDS, Cluster
 
 ROOT = Path(__file__).resolve().parent.parent
 RELEASE_0_5 = "cb474036"
@@ -92,17 +93,44 @@ class Job(Cluster):
     def tessera(self, *arguments: str | Path) -> str:
         return output(self.binary, *arguments, "--url", ",".join(self.urls))
 
+    def memory_bytes(self) -> int:
+        """Of the nodes and the senders, without the pages of files."""
+        pages = 0
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                fields = (process / "stat").read_text().rpartition(")")[2].split()
+                if int(fields[3]) in self.nodes or int(fields[1]) == os.getpid():
+                    _, resident, shared, *_ = map(int, (process / "statm").read_text().split())
+                    pages += resident - shared
+        return pages * os.sysconf("SC_PAGE_SIZE")
+
+    @contextmanager
+    def watching_memory(self) -> Iterator[list[int]]:
+        seen, is_over = [self.memory_bytes()], threading.Event()
+
+        def watch() -> None:
+            while not is_over.wait(LOOK_SECONDS):
+                seen.append(self.memory_bytes())
+
+        threading.Thread(target=watch).start()
+        try:
+            yield seen
+        finally:
+            is_over.set()
+
     def measured(self, step: str, night: int, send: Callable[[], object], *run: str) -> Step:
         before, began = self.counters(), time.monotonic()
-        send()
-        sent, report = self.counters(), json.loads(self.tessera("run", "--json", *run))
-        seconds = time.monotonic() - began
+        with self.watching_memory() as memory:
+            send()
+            sent, report = self.counters(), json.loads(self.tessera("run", "--json", *run))
+            seconds = time.monotonic() - began
         self.wait_until_idle()
         used = self.counters() - before
         figures = {
             "seconds": round(seconds, 2),
             "cpu_seconds": used["cpu_ms"] / 1e3,
             "ingest_cpu_seconds": (sent["cpu_ms"] - before["cpu_ms"]) / 1e3,
+            "peak_mb": round(max(memory) / 1e6),
             "read_mb": round(used["read"] / 1e6, 1),
             "written_mb": round(used["written"] / 1e6, 1),
             "disk_mb": round(self.disk_bytes() / 1e6, 2),
@@ -199,6 +227,7 @@ def series(source: Source, patches: list[Step]) -> dict[str, float]:
         "night_cpu": dearest / unit_cpu,
         "night_ns_a_triple": 1e9 * dearest / source.difference(last)["triples"],
         "night_seconds": max(night["seconds"] for night in nights),
+        "night_peak_mb": max(night["peak_mb"] for night in nights),
         "patch_cpu": max(patch["cpu_seconds"] for patch in patches) / unit_cpu,
         "nights_rebuilt": sum(night["rebuild"] for night in nights),
         "disks": nights[-1]["disk_mb"] / unit_disk,
