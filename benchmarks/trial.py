@@ -26,6 +26,7 @@ from itertools import count, cycle
 from pathlib import Path
 
 FILE_TRIPLES = 50_000_000
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SOURCE = "https://purl.proteins.example/dump"
 LOG_FILTER = "info,openraft=off,tessera::audit=off,tessera::rounds=debug"
 SAMPLE_SECONDS, POLL_SECONDS, LOAD_SECONDS = 0.5, 0.1, 60
@@ -83,7 +84,10 @@ def usage(folder: Path) -> Counter[str]:
 
 
 def usage_by_process(node: int) -> Counter[str]:
-    """The CPU of the node, of its reasoning processes and of this machine's clients, in hundredths of a second."""
+    """The CPU of the node, of its reasoning processes and of this machine's clients, in hundredths of a second.
+
+    Also the memory of the first two, without mapped files.
+    """
     used, callers = Counter[str](), {node: "reasoner", os.getpid(): "clients"}
     for path in Path("/proc").glob("[0-9]*/stat"):
         with suppress(OSError):
@@ -96,6 +100,9 @@ def usage_by_process(node: int) -> Counter[str]:
                 used["node"] += own
             elif parent in callers:
                 used[callers[parent]] += own
+            if node in (process, parent):
+                resident, shared = map(int, path.with_name("statm").read_text().split()[1:3])
+                used["node_mib" if process == node else "reasoner_mib"] += (resident - shared) * PAGE_BYTES >> 20
     return used
 
 
@@ -113,7 +120,9 @@ class Machine:
             self.graph += ["--hard", f"{night}:{kind}"]
         if options.dump:
             self.graph = [*self.size, "--dump", options.dump]
-        options.folder.mkdir(parents=True, exist_ok=True)
+        self.files: Path = options.files or options.folder
+        for folder in (options.folder, self.files):
+            folder.mkdir(parents=True, exist_ok=True)
         stack.callback(self.ended.set)
         command = [options.binary, "node", "--data", options.folder / "node", "--listen", f"0.0.0.0:{options.port}"]
         command += ["--advertise", self.addresses[options.index], "--machine", options.hosts[options.index]]
@@ -147,13 +156,13 @@ class Machine:
         machines, files = len(self.addresses), []
         pieces = 1 if night and not self.options.dump else -(-self.options.triples // machines // FILE_TRIPLES)
         if self.options.dump:
-            self.own_part(night, "--into", str(self.options.folder), "--files", str(machines * pieces))
-            return sorted(self.options.folder.glob(f"night-{night}-*"))
+            self.own_part(night, "--into", str(self.files), "--files", str(machines * pieces))
+            return sorted(self.files.glob(f"night-{night}-*"))
         for part in range(self.options.index * pieces, (self.options.index + 1) * pieces):
             command = [self.options.binary, "generate", *self.graph, "--night", str(night)]
             command += ["--part", f"{part}/{machines * pieces}"]
             for ending, more in [("nt", []), ("rdfp", ["--patch"])] if night else [("nt", [])]:
-                files.append(self.options.folder / f"{night}-{part}.{ending}.zst")
+                files.append(self.files / f"{night}-{part}.{ending}.zst")
                 with files[-1].open("wb") as file:
                     pipeline = f"{shlex.join(command + more)} | zstd -1"
                     subprocess.run(["bash", "-o", "pipefail", "-c", pipeline], stdout=file, check=True)
@@ -163,7 +172,7 @@ class Machine:
         if self.options.dump:
             release = ["--replace", "--graph", SOURCE, "--release", f"night-{night}", "--part", self.part]
             # A release's files are spread over the nodes that are named, and this machine's are to stay here.
-            own = self.addresses[self.options.index]
+            own = self.addresses[self.options.index] if self.node.poll() is None else self.urls
             subprocess.run([self.options.binary, "ingest", *release, *files, "--url", own], check=True)
         for file in files:
             if not self.options.dump:
@@ -315,7 +324,8 @@ def main() -> None:
     parser.add_argument("--index", type=int, required=True, help="which of them this is, from 0")
     parser.add_argument("--binary", required=True)
     parser.add_argument("--triples", type=int, required=True, help="of the whole base")
-    parser.add_argument("--folder", type=Path, required=True, help="for the node's data and the generated files")
+    parser.add_argument("--folder", type=Path, required=True, help="for the node's data")
+    parser.add_argument("--files", type=Path, help="for the generated files (default: --folder)")
     parser.add_argument("--logs", type=Path, required=True)
     parser.add_argument("--dump", choices=["named", "blank"], help="send whole dumps of this shape")
     parser.add_argument("--cold", type=int, metavar="NIGHT", help="drop the page cache before it, which needs root")

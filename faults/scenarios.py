@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from .consortium import scenes as consortium
 from .kinds import (
     arranged,
     backups,
@@ -61,6 +62,10 @@ def of_nights(nodes, faults):
     return Scenario(nodes, faults, load=False, beginning=nights.begin, ending=nights.conclude)
 
 
+def of_consortium(nodes, faults):
+    return Scenario(nodes, faults, load=False, beginning=consortium.begin, ending=consortium.conclude)
+
+
 PROCESSES = [
     processes.kill,
     processes.pause,
@@ -80,6 +85,7 @@ MEMBERSHIP = [
     operations.drain_amid_kills,
     operations.return_after_removal,
 ]
+TWO_COPIES = [disks.two_disks_lost, disks.both_copies_spoiled]
 CONFUSION = [disks.forgetful_voter, partitions.flapping]
 
 SUITE = {
@@ -266,6 +272,7 @@ SUITE = {
     "both-holders-away": Scenario(5, [arranged.both_holders_away], load=False),
     "both-holders-gone": Scenario(5, [arranged.both_holders_given_up], load=False),
     "shares": Scenario(5, [shares.paced_links, shares.crowd_of_exports], load=False),
+    "shedding": Scenario(3, [overload.only_the_greedy_are_shed], load=False),
     "guard": Scenario(5, [shares.guard_between_attempts], load=False),
     "restore-smaller": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3)),
     "restore-larger": Scenario(4, [processes.storm], ending=backups.back_up_and_restore(6)),
@@ -317,6 +324,15 @@ SCENARIOS |= {
     for part in range(3)
 }
 SCENARIOS["nights-and-everything"] = of_nights(6, PROCESSES + OUTAGES + PARTITIONS + DISKS + CORRUPTION + CONFUSION)
+SCENARIOS |= {
+    "consortium-processes": of_consortium(5, [*PROCESSES, *OUTAGES, consortium.kill_commands]),
+    "consortium-network": of_consortium(5, [*PARTITIONS, *CONFUSION, partitions.loss, consortium.kill_commands]),
+    "consortium-disks": of_consortium(
+        5, [consortium.beyond_one_machine(it) if it in TWO_COPIES else it for it in DISKS + CORRUPTION]
+    ),
+    "consortium-failpoints": of_consortium(4, [failpoints.fault_at(name, "crash") for name in consortium.FAILPOINTS]),
+    "consortium-disasters": of_consortium(4, [consortium.lose_every_disk, consortium.kill_commands, processes.storm] * 2),
+}
 # Beyond nine nodes, some hear of the catalog only through others.
 SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping] * 3, look_ups=True)
 
@@ -324,6 +340,7 @@ SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping
 # The scenario must arrange the moment at which the bug acts, and not leave that to its clients.
 PLANTED = {
     "message-in-flight": ("wide-rounds", {"exact"}),
+    "shed-every-sender": ("shedding", {"fair"}),
     "stale-read": ("left-behind", {"rising"}),
     "superseded-publication": ("only-loaded", {"exact"}),
     "early-acknowledgement": ("copies-when-acknowledged", {"saved"}),

@@ -215,11 +215,13 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Where the time goes, on 48 machines](where-the-time-goes.md)
 - [Schemas that fit no table](large-schemas.md)
 - [Nights of dumps on eight machines](eight-machines.md)
+- [Nights of dumps on 48 and 200 machines](dumps-on-many-machines.md)
 - [The first measurement of 0.6](first-measurement-of-0.6.md)
 - [Nights as whole dumps: the generator, the benchmark and the starting point](measuring-dumps.md)
 - [The difference of two releases](difference.md)
 - [Staging a file: fewer bytes, and fewer wrong guesses](staging.md)
 - [Lost parts, hidden losses, and a sender that floods](lost-parts-and-hidden-losses.md)
+- [Retries of parts, edits during a purge, and the ages of folded rows](retries-and-late-edits.md)
 - [Comparing at scale](comparing-at-scale.md)
 - [Remembered structures](remembered-structures.md): how corrections of blank nodes outlive a purge, or a release that lacks them
 - [How edits outlive a release](edits-over-releases.md)
@@ -276,4 +278,5 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [The outside checks of release 0.2](release-check.md)
 - [Checks of the promises](promise-checks.md)
 - [An upgrade from 0.2](upgrade.md)
+- [Upgrading real data to 0.6](upgrade-to-0.6.md)
 - [The bugs that have been fixed since](bugs/README.md), each in a file: how it showed, its cause, its fix, its test and the cost. The manual has [those still open](../docs/known-issues.md).

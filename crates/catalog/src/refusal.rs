@@ -215,7 +215,15 @@ pub enum Refusal {
     #[error("the version {version} that had the tag {tag} was lost, or did not come through a restore")]
     TagLost { tag: String, version: u64 },
     #[error(
-        "a purge cannot keep these tags, since no node can read all of their versions, or since they have `.srl` rules and no erasure has rebuilt them: {0}. Bring back the disks, delete those tags, or say --drop-tags"
+        "a purge cannot keep these tags, since they have `.srl` rules and no erasure has rebuilt them: {0}. Delete those tags, or say --drop-tags"
+    )]
+    TagsCannotBeKept(String),
+    #[error(
+        "a purge cannot keep these tags, since no node can read all of their versions: {0}. Bring back the disks, delete those tags, or say --drop-tags"
+    )]
+    TagsUnreadable(String),
+    #[error(
+        "nothing was purged, since these tags keep whatever has been deleted or replaced after their versions: {0}. Say --drop-tags to erase that too, or --keep-tags to erase from them only what `tessera erase` has taken"
     )]
     Tagged(String),
     #[error("a purge is about to drop all versions so far; tag one once it has published")]
@@ -273,6 +281,7 @@ impl Refusal {
                 | Self::UnknownTag(_)
                 | Self::TagInUse { .. }
                 | Self::TagLost { .. }
+                | Self::TagsCannotBeKept(_)
                 | Self::Tagged(_)
                 | Self::TagDuringPurge
                 | Self::TagBeforeErasure(_)

@@ -12,7 +12,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
-use tessera_api::Mentions;
+use tessera_api::{Mentions, TagsInPurge};
 use tessera_client::Client;
 
 use super::erase_filter::{Terms, change_block};
@@ -49,6 +49,12 @@ pub struct Args {
     drop_tags: bool,
     #[command(flatten)]
     connection: Connection,
+}
+
+impl Args {
+    fn tags(&self) -> TagsInPurge {
+        if self.drop_tags { TagsInPurge::Drop } else { TagsInPurge::Keep }
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -90,7 +96,8 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
 
     let (terms, too_long): (Vec<_>, _) = terms.into_iter().partition(fits_a_request);
     change_block(&client, "block", (args.unclear, true), &terms)?;
-    waves.for_each(|wave| change_block(&client, "block", (args.unclear, false), &wave.records).map(drop))?;
+    waves
+        .for_each(|wave| change_block(&client, "block", (args.unclear, false), &wave.to_block()).map(drop))?;
     tessera_failpoints::failpoint("erase-after-block");
     let (version, mut has_more) =
         (super::run::publish(&client, false, &Progress::start(), |_| {})?.version, false);
@@ -103,6 +110,9 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         return erase(args, asked);
     }
     // The tags come first, so that no purge finds the erasure and an unredacted tag.
+    if args.drop_tags {
+        client.tags()?.keys().try_for_each(|name| client.delete(&["tags", name], true))?;
+    }
     waves.for_each(|wave| wave.redact(&client))?;
     tessera_failpoints::failpoint("erase-after-redaction");
     waves.for_each(|wave| wave.delete(&client))?;
@@ -122,36 +132,33 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         let is_gone = live.quads.is_empty() && drafts.iter().all(|(_, found)| found.quads.is_empty());
         ensure!(is_gone, "deleted, but {SENT_AGAIN}");
         progress.line(format!(
-            "deleted in version {}. The disks and backups keep the triples until `tessera admin purge`",
-            deleted.version
+            "deleted in version {}. The disks and backups keep the triples until `tessera admin purge{}`",
+            deleted.version,
+            if tags.is_empty() { "" } else { " --keep-tags" }
         ));
         return Ok(());
     }
+    tessera_failpoints::failpoint("erase-before-purge");
     if is_live {
         std::thread::sleep(args.grace);
     }
-    let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
+    let purged = super::run::follow(&client, client.start_purge(Some(args.tags()))?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
     let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), None))?;
     check_erased(&left, &progress)?;
-    for version in tagged_versions()? {
-        let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), Some(version)))?.terms.join(", ");
-        ensure!(
-            left.is_empty(),
-            "purged, but the tagged version {version} still has {left}: a graph's name or a rule has it"
-        );
-    }
+    tagged_versions()?.into_iter().try_for_each(|version| check_redacted(&client, &terms, version))?;
     ensure!(
         too_long.is_empty(),
         "the triples are purged, but an alias has over 2 MiB, and no node can be asked whether it was sent again meanwhile"
     );
     progress.line(format!(
         "{}: no version has these terms, and those before {} are dropped{}. Earlier backups still have them: \
-         make a new one with `tessera backup TO --keep 1`{}",
+         make a new one with `tessera backup TO --keep 1`{}{}",
         if is_whole && left.similar.is_empty() { "erased" } else { "purged" },
         purged.version,
         if tags.is_empty() { "" } else { ", unless they have tags" },
-        super::status::former_archives(&client.status()?)
+        super::status::former_archives(&client.status()?),
+        super::tag::kept_by_purge(&client)?
     ));
     Ok(())
 }
@@ -180,7 +187,7 @@ fn refuse_unknown(
     // If only those were blocked who had been here, a refusal would tell a writer who has.
     change_block(client, "block", (args.unclear, false), if purges { terms } else { &found.unknown })?;
     let outcome = if purges {
-        super::run::follow(client, client.start_purge(args.drop_tags)?, &Progress::start(), |_| {})?;
+        super::run::follow(client, client.start_purge(Some(args.tags()))?, &Progress::start(), |_| {})?;
         "The cluster has been purged, in case this repeats an erasure of an earlier release"
     } else if terms.len() > found.unknown.len() {
         "Nothing was erased, and the other terms are not blocked: give them to `tessera erase` alone"
@@ -225,6 +232,15 @@ fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
         } else {
             ". If those longer terms mean the same person, erase them too, or reword them and purge"
         }
+    );
+    Ok(())
+}
+
+fn check_redacted(client: &Client, terms: &[String], version: u64) -> anyhow::Result<()> {
+    let left = mentions(client, terms, &[], (Some(Unclear::Keep), Some(version)))?.terms.join(", ");
+    ensure!(
+        left.is_empty(),
+        "purged, but the tagged version {version} still has {left}: a graph's name or a rule has it"
     );
     Ok(())
 }

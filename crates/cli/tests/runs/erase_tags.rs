@@ -1,8 +1,9 @@
 //! A tagged version outlives purges, and loses only what is erased.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use super::erase::{assert_ends, erase};
 use super::erase_releases::release;
@@ -86,7 +87,7 @@ fn a_tag_answers_without_the_erased_and_says_so() {
     cluster.wait_ready();
     ["adaline", "benedict"].into_iter().for_each(|word| assert_on_no_disk(&cluster, word));
     night(&cluster, 5, &["benedict", "cemile"]);
-    cluster.tessera(&["admin", "purge"]);
+    cluster.tessera(&["admin", "purge", "--keep-tags"]);
     assert_eq!(exported(&cluster, "paper"), expected(1, &["cemile"]));
     assert!(
         cluster
@@ -102,10 +103,39 @@ fn a_tag_answers_without_the_erased_and_says_so() {
     cluster.tessera(&["verify"]);
 
     cluster.tessera(&["tag", "paper", "--delete"]);
-    cluster.tessera(&["admin", "purge"]);
+    cluster.tessera(&["admin", "purge", "--keep-tags"]);
     assert_on_no_disk(&cluster, "night-1-only");
     cluster.tessera(&["admin", "purge", "--drop-tags"]);
     assert_on_no_disk(&cluster, "night-3-only");
+}
+
+#[test]
+fn no_purge_leaves_deleted_data_in_a_tag_unless_it_is_told_to() {
+    let cluster = Cluster::start(TESSERA, 3);
+    night(&cluster, 1, &["adaline", "benedict", "cemile"]);
+    cluster.tessera(&["tag", "paper"]);
+    cluster.tessera(&["update", "DELETE DATA { GRAPH <x:g> { <x:adaline> <x:says> 'adaline-says' } }"]);
+    let refused = cluster.command(&["admin", "purge"]).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && said.contains("paper") && said.contains("--keep-tags"), "{said}");
+    let purge =
+        |options: &str| retried(|| cluster.send(0, "POST", &format!("/admin/purge{options}"), "", ""));
+    let unclear = ["", "?keep-tags=false", "?keep-tags=true&drop-tags=true"];
+    assert_eq!(unclear.map(|it| purge(it).status), [409, 409, 400]);
+
+    assert_eq!(purge("?keep-tags=true").json()["kept_tags"], serde_json::json!(["paper"]));
+    // It does not join a purge that does less than it would.
+    assert_eq!(purge("").status, 409);
+    let kept = cluster.command(&["admin", "purge", "--keep-tags"]).output().unwrap();
+    assert!(
+        kept.status.success() && String::from_utf8_lossy(&kept.stderr).contains("taken: paper"),
+        "{kept:?}"
+    );
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:benedict>"], 0, "taken: paper");
+    assert!(exported(&cluster, "paper").concat().contains("adaline-says"));
+
+    cluster.tessera(&["admin", "purge", "--drop-tags"]);
+    assert_on_no_disk(&cluster, "adaline-says");
 }
 
 #[test]
@@ -127,13 +157,73 @@ fn no_order_of_steps_leaves_the_erased_in_a_tag() {
     cluster.kill(1);
     cluster.start_node(1, &[("TESSERA_FAILPOINTS", "purge-after-segment=crash")]);
     cluster.wait_ready();
-    let mut purge = cluster.command(&["admin", "purge"]).spawn().unwrap();
+    let mut purge = cluster.command(&["admin", "purge", "--keep-tags"]).spawn().unwrap();
     cluster.wait_for_exit(1);
     cluster.start_node(1, &[]);
     assert!(purge.wait().unwrap().success());
     cluster.wait_ready();
     assert_eq!(exported(&cluster, "paper"), expected(1, &["cemile"]));
     assert_on_no_disk(&cluster, "adaline");
+}
+
+#[test]
+fn an_interrupted_erasure_that_drops_tags_leaves_none_for_a_purge_to_keep() {
+    let cluster = Cluster::start(TESSERA, 1);
+    release(&cluster, "1?graph=x:g", ":ann :says 'canary' . :ben :says 'kept' .");
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["tag", "paper"]);
+    let mut interrupted = erase(&cluster, &["--drop-tags", "<x:ann>"]);
+    let output = interrupted.env("TESSERA_FAILPOINTS", "erase-before-purge=crash").output().unwrap();
+    assert_eq!(output.status.code(), None);
+    cluster.tessera(&["admin", "purge", "--keep-tags"]);
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+}
+
+/// The two of five nodes that alone have the most files. A chunk has three copies, so those are segments.
+fn holders_of_a_partition(cluster: &Cluster) -> [usize; 2] {
+    let (mut holders, mut counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, u32>::new());
+    for (node, file) in (0..5).flat_map(|node| cluster.files(node).into_iter().map(move |it| (node, it))) {
+        holders.entry(file.file_name().unwrap().to_owned()).or_default().push(node);
+    }
+    let pairs = holders.into_values().filter_map(|it| <[usize; 2]>::try_from(it).ok());
+    pairs.for_each(|pair| *counts.entry(pair).or_default() += 1);
+    counts.into_iter().max_by_key(|it| it.1).unwrap().0
+}
+
+#[test]
+fn a_purge_fails_once_the_holders_of_a_tag_are_gone_and_runs_go_on() {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    let settings =
+        [("TESSERA_GONE_AFTER", "5s"), ("TESSERA_FAILPOINTS", "purge-after-cleaning=sleep:3600000@1")];
+    (0..5).for_each(|node| cluster.start_node(node, &settings));
+    cluster.init();
+    night(&cluster, 1, &["adaline", "cemile"]);
+    cluster.tessera(&["tag", "paper"]);
+    let rows = exported(&cluster, "paper");
+    let pair = holders_of_a_partition(&cluster);
+    let purge = retried(|| cluster.send(0, "POST", "/admin/purge?keep-tags=true", "", ""));
+    wait_until("the tag is being cleaned", || {
+        (0..5).any(|it| cluster.log(it).contains("failpoint purge-after-cleaning"))
+    });
+    pair.into_iter().for_each(|node| cluster.kill(node));
+    let (other, run) = (cluster.running()[0], format!("/runs/{}", purge.json()["run"]));
+    let report = || retried(|| cluster.get(other, &run)).json();
+    wait_until("the purge ends", || report()["state"] != "running");
+    assert!(report()["error"].as_str().unwrap().contains("no node can read all of their versions: paper"));
+    let update = || {
+        cluster.send(
+            other,
+            "POST",
+            "/sparql",
+            "application/sparql-update",
+            "INSERT DATA { <x:a> <x:b> <x:c> }",
+        )
+    };
+    assert_eq!(retried(update).status, 200);
+
+    pair.into_iter().for_each(|node| cluster.start_node(node, &[]));
+    cluster.wait_ready();
+    assert_eq!(exported(&cluster, "paper"), rows);
 }
 
 #[test]
@@ -148,6 +238,13 @@ fn a_link_that_only_a_tag_has_takes_nobody_who_is_live() {
     assert_ends(&cluster, &["--grace", "0s", "<x:ann>"], 2, "only a tagged version links");
     assert_ends(&cluster, &["--grace", "0s", "--unclear", "keep", "<x:ann>"], 0, "erased:");
     assert!(cluster.tessera(&["export"]).contains("bens"));
+    for command in ["export", "verify"] {
+        let said = cluster.command(&[command, "--dataset", "all", "--version", "1"]).output().unwrap();
+        assert!(
+            !said.status.success() && String::from_utf8_lossy(&said.stderr).contains("not kept"),
+            "{said:?}"
+        );
+    }
     assert_eq!(release(&cluster, "next?graph=x:g", ":ben :says 'more' ."), "");
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }
