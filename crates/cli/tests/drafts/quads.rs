@@ -1,5 +1,7 @@
 //! Sources of several graphs.
 
+use std::ops::Range;
+
 use tessera_testkit::cluster::wait_until;
 
 use crate::Site;
@@ -161,4 +163,37 @@ fn what_has_freed_a_graph_for_a_source_of_quads_stays_and_that_graphs_limit_hold
     site.ok("admin expect --max-loss 5%", "x:*");
     let fewer = site.quad_file("feed.nq", "", &many[..many.find(" b/p100").unwrap()]);
     assert!(site.fails(FEED, &fewer).contains("would lose"));
+}
+
+#[test]
+fn a_failed_download_is_refused_after_edits_that_name_no_graph_and_after_a_purge() {
+    let site = Site::start(1);
+    let rows = |count| Vec::from_iter((0..count).map(|it| format!("g{}/p{it}", it % 4))).join(" ");
+    site.feed("", &rows(1000));
+    site.update("", "DELETE DATA { :p0 :is :here }");
+    for step in ["run", "admin purge"] {
+        site.ok(step, "");
+        assert!(site.fails(FEED, &site.quad_file("feed.nq", "", &rows(30))).contains("tenth"), "{step}");
+    }
+    site.ok("admin expect --max-loss 5%", "x:g1");
+    assert!(site.fails(FEED, &site.quad_file("feed.nq", "", &rows(500))).contains("may lose 5%"));
+    site.update("", "DROP ALL");
+    assert_eq!(site.feed("", &rows(2)), "g0/p0 g1/p1");
+}
+
+#[test]
+fn the_limit_of_loss_holds_for_each_class_across_the_graphs() {
+    let site = Site::start(1);
+    let hospital = |diagnoses| {
+        let rows = |kind, numbers: Range<usize>| {
+            String::from_iter(numbers.map(|it| format!(":{kind}{it} a :{kind} . ")))
+        };
+        let [first, second] = [0, 100].map(|from| rows("Diagnosis", from..from + diagnoses));
+        site.file("feed.trig", &format!("{first} :a {{ {second} }} :b {{ {} }}", rows("Reading", 0..4000)))
+    };
+    site.ok("admin expect --max-loss 5%", "x:*");
+    site.ok(FEED, &hospital(100));
+    site.ok("run", "");
+    assert!(site.fails(FEED, &hospital(90)).contains("20 of the 200 members of <x:Diagnosis>"));
+    site.ok(FEED, &hospital(96));
 }
