@@ -217,6 +217,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Nights of dumps on eight machines](eight-machines.md)
 - [Nights of dumps on 48 and 200 machines](dumps-on-many-machines.md)
 - [The first measurement of 0.6](first-measurement-of-0.6.md)
+- [The last measurement of 0.6](last-measurement-of-0.6.md)
 - [Nights as whole dumps: the generator, the benchmark and the starting point](measuring-dumps.md)
 - [The difference of two releases](difference.md)
 - [Staging a file: fewer bytes, and fewer wrong guesses](staging.md)

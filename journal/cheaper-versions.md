@@ -41,7 +41,7 @@ That earlier entry kept every round, since it showed no gain in time. A save now
 Tests name a moment by the count of a failpoint, so a checkpoint passes its failpoints once for each of its rounds. No test was changed.
 
 ## Figures
-Release builds on a quiet virtual machine of 32 cores, on which the three turns ran side by side, each with eight cores. 0.5 went first. The answers and the fingerprints were right. [BENCHMARKS.md](../BENCHMARKS.md#one-update-over-release-05) has the ratios. A night took 0.80, 0.71 and 0.80 of the CPU of 0.5, and 0.83, 0.76 and 0.86 of its time. A first run took 0.99, 0.92 and 0.96.
+Release builds on a quiet virtual machine of 32 cores, on which the three turns ran side by side, each with eight cores. 0.5 went first. The answers and the fingerprints were right. [Another entry](earlier-figures.md#one-update-over-release-05) has the ratios. A night took 0.80, 0.71 and 0.80 of the CPU of 0.5, and 0.83, 0.76 and 0.86 of its time. A first run took 0.99, 0.92 and 0.96.
 
 | turn | nights 1 to 3, CPU s: 0.5 | new | one update, CPU ms: 0.5 | new |
 |--:|--:|--:|--:|--:|

@@ -357,3 +357,198 @@ ones. `triple`, `link` and `schema` are one row each, so one machine can send th
 
 Deletions of nights after D are ignored. `tessera verify` prints the fingerprint, which must be the same before and after a rebuild.
 On a cluster small enough for one machine to send all its data, `tessera bench --nights 30 --delete 1-30:random` sends the patches itself.
+
+## The figures of 0.4, and of early builds of 0.6
+[The last measurement of 0.6](last-measurement-of-0.6.md) replaced these. They are of release 0.4, but where a section names another, and come from release builds on one virtual machine of 32 cores, under `owl-horst`.
+A section marked *shared* ran beside other benchmarks, each on cores of its own. `$T` stands for `target/release/tessera`.
+
+### From the first byte to a version
+Eight nodes of four workers get 100 million generated triples from 16 files, and then a *night* that adds 1.25%. The three builds took three turns each.
+CPU counts until the nodes are idle. A cell has the median and the range.
+
+| | the first version that worked (47c0cab) | 0.3 (be36735e) | 0.4 (e17a4483) |
+|---|--:|--:|--:|
+| the first run, seconds | 17.6 (17.2 to 19.6) | 14.5 (14.3 to 15.2) | **8.6** (8.2 to 9.1) |
+| its CPU seconds | 444 (436 to 495) | 335 (332 to 345) | 204 (192 to 210) |
+| the night, seconds | 2.12 (2.05 to 2.16) | 0.92 (0.92 to 1.00) | 0.92 (0.84 to 0.94) |
+| its CPU seconds | 32 (32 to 36) | 26 (26 to 28) | 17 (15 to 18) |
+| GB on all disks after the night | 7.0 | 8.2 | 4.8 |
+
+```sh
+python3 benchmarks/first_byte.py graph --binary $T --nodes 8 --workers 4     # 47c0cab's generator, --seed 9241
+```
+
+### A night, over release 0.5
+Three nights that add 1.25% and delete one triple in 800, on four cores (shared). A late build of 0.6 and release 0.5 took three turns. Each last night had a rebuild's fingerprint.
+
+| 0.6 over 0.5, in each turn | nodes | a night's CPU | its time to a version | a first run's CPU |
+|---|--:|--:|--:|--:|
+| generated, 30 million triples | 1 | 0.85, 0.75, 0.97 | 0.90, 0.84, 1.05 | 0.77, 0.86, 0.82 |
+| | 4 | 0.86, 0.86, 0.87 | 0.88, 0.89, 0.90 | 0.86, 0.87, 0.90 |
+| many cliques, 12 million | 1 | 0.80, 0.79, 0.82 | 0.86, 0.81, 0.87 | 0.85, 0.81, 0.98 |
+| | 4 | 0.86, 0.87, 0.83 | 0.84, 0.91, 0.90 | 0.94, 0.84, 0.88 |
+| thousands of predicates, 12 million | 4 | 0.91, 0.91, 0.94 | 0.95, 0.99, 0.98 | 0.87, 0.86, 0.87 |
+| deep classes, 12 million | 4 | 1.02, 1.02, 1.06 | 0.97, 0.99, 1.02 | 0.99, 0.95, 1.04 |
+| the target | | **0.5, missed** | **0.6, missed** | 1 |
+
+A generated night takes 276 to 355 exchanges, where 0.5 took about 540. Over differential dataflow, on one node and 10 million triples, a night takes 1.67, 1.73 and 1.79 of the CPU, which misses the target of 1. A first run takes 0.42 to 0.43.
+[The journal](the-rest-of-a-night.md) has the profile that is left. The three shapes are not in this repository.
+
+```sh
+python3 -m benchmarks.night --triples 30M --nights 3 --seed 907
+python3 -m benchmarks.differential --seed 907
+```
+
+### With 17 bytes of memory for each triple
+Four nodes of one worker hold 63 million triples. Each has 256 MiB with its page cache, and a disk of 60 MB/s. This night also deletes, and is about old things all over the graph (shared).
+
+| | 0.3 (be36735e), one run | 0.4 (e17a4483), three runs |
+|---|--:|--:|
+| the first run, seconds; CPU seconds | 134; 345 | 41 to 45; 177 to 203 |
+| GB on all disks at their fullest | 8.7 | 3.4 |
+| the night, seconds; CPU seconds | 59; 76 | 11.0 to 11.5; 19 to 22 |
+| GB read for the night | 33 | 2.1 to 2.3 |
+
+| 0.4, one run | seconds |
+|---|--:|
+| deleting 0.125% at random; adding it back | 4.8; 5.8 |
+| deleting 0.5%; adding it back | 18.2; 9.1 |
+| adding or removing a small rule | 1.0 to 2.0 |
+| a rebuild | 71 |
+
+```sh
+LIMITS="--workers 1 --ram-mib 256 --limit-cache --disk-mb 60 --disk-iops 2500"
+python3 benchmarks/first_byte.py dense --binary $T $LIMITS     # generate --real-nights --seed 9241
+python3 -m benchmarks.deleting dense --binary $T $LIMITS
+```
+
+### One update, over release 0.5
+Four nodes share eight cores of a quiet virtual machine, and hold 30 million generated triples. In three turns side by side, one update took 0.77, 0.77 and 0.74 of 0.5's CPU, which misses the target of 0.5.
+That is 0.12 s. One update on 100 nodes takes 5 s, which is 22 times that on 8.
+
+```sh
+python3 -m benchmarks.night --triples 30M --seed 31 --nights 3 --cluster 4 --cores 8 --binary $T
+```
+
+### Nights of whole dumps
+These are of release 0.6 (about e060f8f1), from a `fast` build on four cores of a very busy machine, once each. Four nodes get ten nights of 20 million triples, in 16 `.nt.zst` files.
+The unit is 0.5's plain first load of the same files, which took 25 and 27 CPU seconds.
+
+| over that unit | without blank nodes | with them | target |
+|---|--:|--:|--:|
+| CPU of the dearest night | **0.75** | **0.73** | 0.5; 0.7, both missed |
+| CPU of the cheapest night | 0.58 | 0.62 | |
+| disks after night 10 | 1.24 | 1.30 | 1.5 |
+| a backup after night 10, over the first | 1.22 | 1.28 | 2.5 |
+| a rebuild after night 10, over one after none | 1.19 | 1.08 | 1.3 |
+| rows in `diff`, over the true difference | 1.00 | 1.35 | 2 |
+
+DuckDB's bare difference of two such dumps takes 42 to 47 CPU seconds, and tessera's whole night without blank nodes 14 to 18. Files whose lines are shuffled cost about twice as much to send.
+[The journal](staging.md#measured-together) has a second turn, gzip and small nodes.
+
+```sh
+python3 -m benchmarks.dumps --binary $T --seed 47
+```
+
+### Small updates
+| | 0.3 (be36735e) | 0.4 |
+|---|--:|--:|
+| adding one triple until it is visible, median ms | 81 to 83 | 46 to 47 |
+| deleting it | 130 | 61 |
+| updates made visible each second, by 400 clients | 285 to 296 | 413 to 421 |
+| updates only saved each second, by 50 clients | 825 to 914 | 1,105 to 1,356 |
+
+The first three rows are two runs on six nodes that share six cores and hold 10 million triples (e17a4483, shared). The last is three runs on three nodes (babbd91e).
+
+```sh
+python3 benchmarks/updates.py ten/*.nt --binary ./six --seconds 5     # six: exec taskset -c 0-5 $T "$@"
+python3 -m benchmarks.long_history --binary $T --folder NEW --updates 10000 --rest 0
+```
+
+### Against other engines
+**Queries.** On two cores, 75 queries over ontologies and protein data take 0.44 of Virtuoso 7.2's time, by geometric mean (e17a4483, shared). Virtuoso is quicker on 19 of them, by up to 5.9 times.
+Each time is the median of up to five warm runs through HTTP, in turn. Five more queries are left out: Virtuoso fails on three, and gives other answers to two `DESCRIBE`s. These queries are not in this repository.
+
+**Rules.** On one core, 33 programs take 0.69 of the CPU time of the best of Soufflé, FlowLog and Nemo, by geometric mean (0.67 to 0.70 in three turns, 02c81177). A peer wins on nine:
+by 3.5 times on `overlaps`, by 9 and 11 on two equivalences, whose pairs Soufflé never stores, and by under 1.8 on the rest. This ran on a busy machine, with [the peer that had won each program before](peers.md#on-a-machine-of-its-own).
+
+```sh
+python3 -m benchmarks --binary $T
+```
+
+### A slow or lost node in a first run
+Twelve nodes of two cores close 200 million generated triples (babbd91e).
+
+| | seconds |
+|---|--:|
+| no fault | 14.9 to 16.2 |
+| one node at half speed, one run | 16.3 |
+| one node killed | 15.2 to 16.9 |
+
+```sh
+python3 -m benchmarks.uneven even slow kill:5 kill:14 even --binary $T
+```
+
+### A night under failures
+Six nodes of one core serve 1,500 look-ups and six updates a second. Each figure is the time under the fault over the calm time, in three turns, with a `fast` build. Three groups of scenes shared one disk on a quiet machine of 32 cores,
+and each turn had one calm run, so a figure under 1 is noise. All answers were right.
+
+| scene | triples | turns | reads refused | target |
+|---|--:|---|---|---|
+| other programs leave a node a third of its core | 5 million | **2.3, 1.6**, 1.1 | **1**, 0, 0 | 1.5, and none |
+| the same, moving | 5 million | **3.6, 2.7**, 1.8 | 0, **3**, 0 | 2, and none |
+| two crashes in a night's time | 5 million | 1.1, 1.2, 0.9 | 8, 24, 11 | 3 |
+| two SIGTERMs in that time | 5 million | 0.9, 0.8, **1.4** | 0, 25, 0 | about 1 |
+| a rebuild, with two crashes in the time of its longest round | 12 million | 2.2, 2.3, 2.2 | 66, 39, 69 | 3 |
+| the same on five nodes of a busy machine | 8 million | 2.0, **3.8, 6.6** | 0 of 200 a second | 3 |
+| two nodes lost, with three copies | 1 million | no rebuild in any | 2, 0, 0 | no rebuild |
+| twice the look-ups that the nodes can answer | 4 million | 1.4, 1.6, 2.1 | | 3 |
+| the share of their capacity that is answered meanwhile | | **70%, 74%, 74%** | | 85% |
+| the 99th percentile of those answers, in seconds | | 0.23, 0.20, 0.24 | | 0.3 |
+| the longest wait of an update that is only saved, over a night | 4 million | **0.26, 0.15, 0.16** | | 0.1 |
+
+200 nodes on five cores of a busy machine published an update in 14, 5.4 and 6.9 s, and a small night in 79, 46 and 51 s. Each took one attempt, under 9, 3 and 5 leaders in all.
+
+```sh
+python3 -m benchmarks.failures --binary $T --triples 5M --calm-turns 1 --slow-by neighbours --scene slow --scene moving --scene crashes --scene stops
+python3 -m benchmarks.failures --binary $T --triples 4M --calm-turns 1 --scene overload --scene saves
+python3 -m benchmarks.failures --binary $T --scene crowded
+```
+
+### Drafts and shapes
+On 100 million triples and four nodes, an edit in a draft takes 76 to 86 ms with its inferred difference. The same edit made live takes 41 to 69 ms.
+Those are the medians of ten edits, in three turns. Ten such drafts add 0.02% to the disks.
+
+Validating 10 million triples from a file, on the same 8 cores, three times each in turn (shared):
+
+| | seconds | CPU seconds | memory |
+|---|--:|--:|--:|
+| `tessera validate` | 2.1 | 14 to 15 | 0.7 GB |
+| Jena SHACL 5.6.0, with 10 GB of heap and the parallel collector | 69 to 71 | 134 to 142 | 5.8 GB |
+
+```sh
+python3 -m benchmarks.previews --binary $T --seed 9241        # both at babbd91e
+python3 benchmarks/shapes.py 0 196000 > data.nt
+tessera validate data.nt --shapes benchmarks/shapes.ttl
+```
+
+### Beside a greedy client
+Three nodes of two cores hold 10 million triples. One token sends cross products, and is refused beyond its share. Another sends 300 look-ups, a small report and two updates each second,
+and none of its requests fails. This is one run of ten seconds for each rate (babbd91e), with a load generator that is not in this repository.
+
+| cross products a second | 0 | 25 | 50 |
+|---|--:|--:|--:|
+| look-ups, 99th percentile, ms | 6 | 29 | 58 |
+| the small report, median, ms | 41 | 58 | 62 |
+
+### A failure at peak traffic
+Six nodes of one core serve 1,500 reads and 20 updates a second while a night runs, with the same load generator. Clients avoid the failed node, and do not retry.
+The first figure is from babbd91e, and the second from e17a4483 (shared). No acknowledged update was lost.
+
+| | the longest read, seconds | the longest time without a new version | reads refused |
+|---|--:|--:|--:|
+| no fault | 5.9; 0.36 | 2.8; 1.0 | 0; 0 |
+| a follower is killed | 0.77; 2.7 | 2.6; 4.3 | 0; 1 |
+| the leader is killed | 10.2; 0.25 | 12.1; 2.7 | 2,002 (11%); 0 |
+| a rolling restart | 5.0; 1.5 | 5.5; 2.3 | 32; 0 |
+| a node is paused or cut off (four runs at babbd91e) | 0.22 to 0.97 | 2.6 to 4.2 | 0 |

@@ -23,7 +23,7 @@ A profile of the second row showed where the core went. **A refusal cost about a
 - A connection on which a query was shed has later ones refused before the router (`http/shedding`). Those are counted, but are not in the audit log.
 - Meanwhile each read of the catalog waits 30 ms for more callers, as on a relieved node.
 
-With the last two, three nodes went from about half of their capacity to all of it, under a generator that takes little CPU. They were not timed apart. [BENCHMARKS.md](../BENCHMARKS.md#a-night-under-failures) has the figures of the scene.
+With the last two, three nodes went from about half of their capacity to all of it, under a generator that takes little CPU. They were not timed apart. [Another entry](earlier-figures.md#a-night-under-failures) has the figures of the scene.
 
 That scene misses the 85%: it gave 70 to 74% during the night, and 50 to 74% before it. Its capacity is measured without the steady updates, which we take to be most of the difference (*guess*).
 

@@ -25,7 +25,7 @@ Two costs that grew with the nodes went too:
 - Past 128 nodes, those that do not vote get their heartbeats less often, in proportion. So the leader sends about 530 a second and answers 270 pings, however many nodes there are.
 - Each node asked every partition for the sizes of its hubs after each version, which is 40,000 calls on 200 nodes. Past 16 nodes, only those do that have had a query since the last version.
 
-The three were not timed apart. [BENCHMARKS.md](../BENCHMARKS.md#a-night-under-failures) has the figures.
+The three were not timed apart. [Another entry](earlier-figures.md#a-night-under-failures) has the figures.
 The test's lost leader was not reproduced. We take it to have been such an election, since nothing else passes the lead on when all nodes wait for cores alike.
 
 ## What it costs

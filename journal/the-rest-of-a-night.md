@@ -42,7 +42,7 @@ Under all of these lie the same few steps of a look-up. On the generated graph, 
 We first thought of making hubs of all classes in the rules' tables, which needs no message. But an ontology may have 100,000 restrictions, of which a tail uses a few.
 
 ## On a quiet machine
-[The figures](../BENCHMARKS.md#a-night-over-release-05) are of release builds, with eight benchmarks side by side on 32 cores. The build was 61d01e05 merged with the cheaper small updates and checkpoints of that hour, so they do not tell the two apart.
+[The figures](earlier-figures.md#a-night-over-release-05) are of release builds, with eight benchmarks side by side on 32 cores. The build was 61d01e05 merged with the cheaper small updates and checkpoints of that hour, so they do not tell the two apart.
 They come from the functions of `benchmarks.night`, called for one graph and one layout at a time, and 0.5 always went first.
 
 **A night's CPU is 0.88 of 0.5's, and its time 0.92,** by the geometric mean of the six medians. The worst shape, `taxa`, is at 1.02. All three miss their bounds.
