@@ -7,7 +7,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 ## Speed
 - [The baseline, and what came after it](speed.md)
 - [Where a rebuild's time goes](rebuild.md)
-- [The figures up to 29ef0f3](earlier-figures.md)
+- [Earlier figures](earlier-figures.md)
 - [Short messages, and what else loading loses](short-messages.md)
 - [Loading: quads with their subjects, and waves that grow with the cluster](loading.md)
 - [What a night reads](reading.md)

@@ -1,6 +1,6 @@
-# The figures up to 29ef0f3
+# Earlier figures
 
-This was BENCHMARKS.md at that commit, and is what older entries mean by that name. [The present one](../BENCHMARKS.md) replaces it.
+But for its last part, this was BENCHMARKS.md at 29ef0f3, and is what older entries mean by that name. [The present one](../BENCHMARKS.md) replaces it.
 
 Every figure comes from a run whose answer was checked, and names its commit. Facts are counted in canonical form. Only the last
 section is projected. [journal/speed.md](speed.md) leads to all that was tried.
