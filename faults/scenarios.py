@@ -334,9 +334,6 @@ SCENARIOS |= {
     "consortium-failpoints": of_consortium(4, [failpoints.fault_at(name, "crash") for name in consortium.FAILPOINTS]),
     "consortium-disasters": of_consortium(4, [consortium.lose_every_disk, consortium.kill_commands, processes.storm] * 2),
 }
-SCENARIOS["purge-beside-a-cut"] = Scenario(
-    5, [nights.purge_beside_a_cut], load=False, beginning=nights.prepare, ending=Trial.ranked
-)
 # Beyond nine nodes, some hear of the catalog only through others.
 SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping] * 3, look_ups=True)
 

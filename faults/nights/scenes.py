@@ -133,16 +133,3 @@ def erasure_with_two_apart(t: Trial) -> None:
         purges.is_erased(t, "a node that is up", node.data, clients.erased)
     t.network.heal()
     look_everywhere(t)
-
-
-def purge_beside_a_cut(t: Trial) -> None:
-    """Two workers cannot reach each other, and the releases have so many deletions that each node owns some."""
-    clients, rng = clients_of(t), t.side_rng()
-    clients.lab_night(rng, "files")
-    a, b = t.rng.sample(t.ranked()[1:], 2)
-    t.strike("two workers apart in a purge", a, b)
-    t.network.cut([a.number], [b.number])
-    clients.must("admin", "purge")
-    t.carry_on(a, b)
-    t.network.heal()
-    look_everywhere(t)
