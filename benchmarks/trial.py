@@ -302,8 +302,8 @@ class Machine:
         if self.options.from_night == 0:
             if self.barrier.is_first:
                 self.client("init", "--nodes", str(len(self.addresses)))
-            self.night(self.options.nights if self.options.fresh else 0)
-        nights = range(max(1, self.options.from_night), 0 if self.options.fresh else self.options.nights + 1)
+            self.night(self.options.base)
+        nights = range(max(self.options.base + 1, self.options.from_night), self.options.nights + 1)
         queries = threading.Thread(target=self.ask_small_queries if nights else None)
         queries.start()
         for night in nights:
@@ -331,9 +331,9 @@ def main() -> None:
     parser.add_argument("--cold", type=int, metavar="NIGHT", help="drop the page cache before it, which needs root")
     parser.add_argument("--lose", type=int, metavar="NIGHT", help="kill the last machine's node in its run, for good")
     parser.add_argument("--rebuild", action="store_true", help="compare the last fingerprint with a rebuild's")
-    parser.add_argument("--fresh", action="store_true", help="load only the last dump, for its fingerprint")
     for name, default, meaning in [
         ("nights", 30, "the last night"),
+        ("base", 0, "the dump to load first; the last night's gives the fingerprint of a fresh load"),
         ("from-night", 0, "go on with data that has all the nights before this one"),
         ("seed", 0, "of the graph"),
         ("rate", 200, "small queries a second"),
