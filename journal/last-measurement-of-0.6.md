@@ -77,3 +77,61 @@ It holds 30 million generated triples, with its page cache inside the limit. The
 | | 0.6 | 74; 32 | 37; 20 | 320 |
 
 **So 0.6 is not slower with little memory.** The script needs five minutes with either build. Three quarters of that are the checks, two fingerprints and a rebuild, which were not timed apart.
+
+## The second sitting
+[BENCHMARKS.md](../BENCHMARKS.md) has its ratios. These are the figures behind them.
+
+| dumps of 20 million, turn | the units | ten nights | most seconds; MB | the first release; a patch, over the lesser unit |
+|---|---|---|---|---|
+| `named`, 1 | 38.7, 25.5 | 15.0 14.2 16.5 15.6 17.7 16.4 16.1 16.0 16.6 18.7 | 5.5; 1,538 | 1.19; 0.18 |
+| 2 | 34.3, 27.5 | 17.5 15.7 15.4 15.0 19.7 14.4 15.1 14.5 14.5 16.0 | 5.4; 1,568 | 1.20; 0.16 |
+| 3 | 33.6, 24.3 | 17.4 17.9 17.9 16.8 17.2 15.8 13.6 14.8 15.4 15.3 | 5.2; 1,545 | 1.50; 0.18 |
+| `blank`, 1 | 40.0, 23.0 | 17.9 16.1 18.4 16.5 21.6 16.9 18.1 19.7 17.8 20.2 | 6.0; 1,959 | 1.40; 0.19 |
+| 2 | 34.0, 26.1 | 18.5 18.7 16.1 16.0 21.9 16.5 17.2 18.1 16.4 20.8 | 5.9; 2,039 | 1.34; 0.17 |
+| 3 | 34.1, 25.5 | 20.2 19.9 21.4 18.3 20.0 16.6 18.0 17.5 17.4 17.9 | 5.9; 2,004 | 1.52; 0.18 |
+
+The dearest night over the lesser unit is the harshest reading of a noisy machine. Over the greater unit it is 0.48 to 0.57, and 0.54 to 0.64 with blank nodes. Sending takes 12 to 15 of a night's CPU seconds.
+
+| 64 million at 17 bytes, once | the first release | ten nights | MB on disk, first and last | backup | rebuilds, first and last |
+|---|--:|---|---|--:|---|
+| `named` | 159 | 53 59 60 64 69 57 66 60 58 64 | 3,170; 3,866 | 1.21 | 159; 204 |
+| `blank` | 167 | 62 67 74 72 80 68 76 66 66 78 | 3,269; 4,167 | 1.27 | cut |
+
+Each night's answers were checked. The time limit cut the comparison of fingerprints. Over the first sitting's least units, which had another seed, the dearest nights are 0.36 and 0.47.
+
+| patches, four nodes | | turn 1 | turn 2 | turn 3 |
+|---|---|---|---|---|
+| many cliques | 0.5 | 31.3 7.86 4.98 1.28 | 26.4 7.39 5.55 1.39 | 27.0 8.12 5.60 1.40 |
+| | 0.6 | 22.1 5.72 4.04 1.02 | 24.5 5.84 4.11 1.04 | 26.7 6.53 4.94 1.26 |
+| thousands of predicates | 0.5 | 15.7 3.89 3.02 0.75 | 19.8 5.00 2.75 0.64 | 15.1 3.96 2.91 0.65 |
+| | 0.6 | 15.9 3.97 2.47 0.66 | 18.5 4.64 2.67 0.63 | 16.2 4.04 2.53 0.64 |
+| deep classes | 0.5 | 40.5 11.7 2.14 0.80 | 36.8 10.1 2.42 0.75 | 31.7 8.91 2.14 0.62 |
+| | 0.6 | 30.9 7.86 2.00 0.59 | 34.8 8.74 2.36 0.53 | 38.2 9.84 2.48 0.56 |
+| 64 million at 17 bytes: CPU of the first run; of each night | 0.5 | 155; 19 22 25 31 | 206; 24 27 26 32 | 187; 27 30 31 31 |
+| | 0.6 | 147; 16 19 21 28 | 190; 21 21 22 28 | 193; 24 27 29 28 |
+
+At 17 bytes, the final rebuild was cut for both builds, and the three shapes were not run.
+
+| CPU seconds | turn 1 | turn 2 | turn 3 |
+|---|---|---|---|
+| 47c0cab, one node, 10 million: the first run; a night that only adds | 19.1; 1.20 | 22.0; 1.33 | 18.0; 1.31 |
+| 0.6, with the same count of facts | 11.5; 0.90 | 11.7; 0.82 | 10.7; 0.80 |
+| an export into a file in memory, 0.5; 0.6 | 24.5; 25.6 | 24.4; 25.5 | 25.1; 26.7 |
+| `.nt.gz`; `.rdf.gz` | 1.42; 6.98 | 1.72; 6.85 | 1.85; 7.57 |
+| `ingest --map`; Morph-KGC | 4.49; 27.3 | 4.18; 27.4 | 5.45; 30.7 |
+| the unit of erasing, `named`; `blank` | 26.5; 24.3 | 27.5; cut | cut; cut |
+
+The queries' generated half kept seed 77, since they name its terms. The scenes of failures have the generator's default seed.
+Their attempts were 1 for `slow`, 3 to 4 for `moving`, 4 to 7 for `crashes`, 2 for `stops` and 22 to 34 for `rebuild`. In the third turn the host withheld 460 s of CPU.
+
+## What is worse, and was not mended
+These came out in the last minutes before the release, too late for a safe change to the engine. None was profiled.
+
+- **Rule programs.** Over 0.5: `rule-chain` 1.18, `star` 1.15, `prefixes` and `moving-hubs` 1.10, `closure-idle-rules` 1.09, `tiny-first` 1.07, `closure-random` and `horst-restrictions` 1.06. The best had 0.68.
+  Five more turns of the first five, on a busy machine, gave medians of 1.17 for `rule-chain` and 1.14 for `moving-hubs`, so those two are real. The other three had 1.07 or less.
+- **A filter on languages** took 1.18, 1.18, 1.29 and 1.34 of 0.5's CPU in four of six turns, and was not among the four worst in the others. 7 to 15 queries were over 1.1 in each turn.
+  The worst on one node were `union-join-large` (470 ms), `join-on-object` (38 ms) and `number-top` (48 ms). None of them was as bad in another turn.
+- **An export** costs 4 to 6% more than 0.5's. [An earlier measurement](in-and-out.md) on a busy machine had 0.80 to 0.99.
+- **RDF/XML** costs 4 to 5 times N-Triples, where [a smaller file](staging.md#measured-together) had given 2.4 to 3.0.
+- **A slow node** made the cluster refuse 326 and 473 reads in two turns, and overload left 60 to 66% answered, and 34 to 38% in its first three seconds.
+  [An earlier build](earlier-figures.md#a-night-under-failures) had at most one refusal and 70 to 74%, and better times under crashes, but refused reads there. The two builds were not run in turn.
