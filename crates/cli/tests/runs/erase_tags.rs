@@ -199,6 +199,23 @@ fn an_interrupted_erasure_that_drops_tags_leaves_none_for_a_purge_to_keep() {
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }
 
+#[test]
+fn a_tag_is_cleaned_without_a_node_whose_disk_is_full() {
+    let mut cluster = Cluster::start(TESSERA, 5);
+    night(&cluster, 1, &["adaline", "cemile"]);
+    cluster.tessera(&["tag", "paper"]);
+    let rows = exported(&cluster, "paper");
+    let [full, _] = holders_of_a_partition(&cluster);
+    cluster.kill(full);
+    cluster.start_node(full, &[("TESSERA_DISK_RESERVE", "1000TiB")]);
+    cluster.wait_ready();
+    let purge = retried(|| cluster.send(0, "POST", "/admin/purge?keep-tags=true", "", ""));
+    let state =
+        || retried(|| cluster.get(0, &format!("/runs/{}", purge.json()["run"]))).json()["state"].clone();
+    wait_until("the purge ends", || state() != "running");
+    assert_eq!((state(), exported(&cluster, "paper")), ("published".into(), rows));
+}
+
 /// The two of five nodes that alone have the most files. A chunk has three copies, so those are segments.
 fn holders_of_a_partition(cluster: &Cluster) -> [usize; 2] {
     let (mut holders, mut counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, u32>::new());

@@ -98,7 +98,7 @@ impl Crew<'_> {
     }
 }
 
-/// If a try `has_failed`, two nodes may be cut apart.
+/// If a try `has_failed`, two nodes may be cut apart, or a disk may be full.
 async fn clean(
     node: &Node,
     catalog: &Catalog,
@@ -112,6 +112,10 @@ async fn clean(
     if has_failed {
         let connected = node.connected_nodes(catalog).await;
         apart.extend(catalog.usable_nodes().into_iter().filter(|it| !connected.contains(it)));
+        let is_full = |it: &&NodeId| catalog.members.nodes()[*it].short_of_room.is_some();
+        let full = Vec::from_iter(connected.iter().filter(is_full).copied());
+        let are_few = 2 * full.len() < connected.len();
+        apart.extend(full.into_iter().filter(|_| are_few));
     }
     for (partition, segments) in closure.partitions.iter().enumerate() {
         let segments = segments.iter().filter_map(|id| catalog.label(*id)).collect();
@@ -157,7 +161,7 @@ async fn clean(
 }
 
 /// The worker of a `partition`, and then the nodes that are to have its other copies. `loads` counts each worker's partitions.
-/// The nodes that are `apart` from some others get a copy only if it takes them.
+/// The nodes that are `apart` get a copy only if it takes them.
 fn choose_keepers(
     (node, catalog): (&Node, &Catalog),
     closure: &ClosureFiles,
