@@ -125,10 +125,11 @@ The queries' generated half kept seed 77, since they name its terms. The scenes 
 Their attempts were 1 for `slow`, 3 to 4 for `moving`, 4 to 7 for `crashes`, 2 for `stops` and 22 to 34 for `rebuild`. In the third turn the host withheld 460 s of CPU.
 
 ## What is worse, and was not mended
-These came out in the last minutes before the release, too late for a safe change to the engine. None was profiled.
+These came out in the last minutes before the release, too late for a safe change to the engine. Only two rule programs were profiled.
 
 - **Rule programs.** Over 0.5: `rule-chain` 1.18, `star` 1.15, `prefixes` and `moving-hubs` 1.10, `closure-idle-rules` 1.09, `tiny-first` 1.07, `closure-random` and `horst-restrictions` 1.06. The best had 0.68.
   Five more turns of the first five, on a busy machine, gave medians of 1.18 for `rule-chain` and 1.15 for `moving-hubs`, so those two are real. `closure-idle-rules` had 1.07 and `star` 0.98, and `prefixes` is too short to tell.
+  In one profile each, `rule-chain` spends more in allocating and in opening cursors (`Cursor::new`, `Table::partition_point`, `Headers::at`), and `moving-hubs` in fresh pages and `Broadcast`. No symbol explains half of either gap.
 - **A filter on languages** took 1.18, 1.18, 1.29 and 1.34 of 0.5's CPU in four of six turns, and was not among the four worst in the others. 7 to 15 queries were over 1.1 in each turn.
   The worst on one node were `union-join-large` (470 ms), `join-on-object` (38 ms) and `number-top` (48 ms). None of them was as bad in another turn.
 - **An export** costs 4 to 6% more than 0.5's. [An earlier measurement](in-and-out.md) on a busy machine had 0.80 to 0.99.
