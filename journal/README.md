@@ -267,6 +267,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [An independent test of loading and reading](independent-test-of-loading-and-reading.md)
 - [The promises of 0.4, checked](promises-of-0.4.md)
 - [The promises of 0.5, checked](promises-of-0.5.md)
+- [The promises of 0.6, checked](promises-of-0.6.md)
 - [Testing the promises under faults](fault-testing.md)
 - [A review of the cluster](cluster-review.md)
 - [A review of the engine, after hubs, records and leaps](engine-review.md)
