@@ -215,7 +215,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Where the time goes, on 48 machines](where-the-time-goes.md)
 - [Schemas that fit no table](large-schemas.md)
 - [Nights of dumps on eight machines](eight-machines.md)
-- [Nights of dumps on 48 and 200 machines](dumps-on-many-machines.md)
+- [Nights of dumps on 48 machines](dumps-on-many-machines.md)
 - [The first measurement of 0.6](first-measurement-of-0.6.md)
 - [The last measurement of 0.6](last-measurement-of-0.6.md)
 - [Nights as whole dumps: the generator, the benchmark and the starting point](measuring-dumps.md)

@@ -49,6 +49,17 @@ It would take passing on each look-up that finds a queue, as a relieved node doe
 
 An update that is only saved waited longest in the same moments as the reads did. We take its 0.15 to 0.26 of a night of under two seconds to be that wait for the core, and not the seal (*guess*).
 
+### Did that make a slow node worse?
+The final figures had 326 and 473 refused reads in `slow`, where an earlier build had at most one. So the builds before and after (e0b35b16 and 81e43563, `fast`) took three turns on a quiet machine.
+
+| | before | after |
+|---|--:|--:|
+| reads refused in `slow` | 365, 160, 382 | 0, 371, 370 |
+| in `stops` | 21, 17, 1 | 0, 0, 0 |
+| % of the capacity that is answered in `overload` | 79, 61, 85 | 78, 73, 82 |
+
+No loss is shown, and `stops` has gained. The earlier figure for `slow` did not repeat. These nights take one to three seconds, so single turns say little.
+
 ## What checks it
 The scenario `shedding` slows the owners by a failpoint, so that 150 clients of one token overload a node on any machine. Another token's look-ups must all be let in. It catches the planted bug `shed-every-sender`.
 Its first form sent one query over and over, and nothing was refused in two minutes, since nodes remember such answers.

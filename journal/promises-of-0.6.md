@@ -24,6 +24,8 @@ Neither record has a wrong answer, a loss or a leak. The two further known issue
 The broken promise is that the job goes on. In the first run a full disk stalled a purge, which has been mended since. In the second, two erasures each took over the two minutes that are allowed, while one fault followed another.
 One [began again](../known_issues/erase-begins-again-for-each-tag.py) for each of two deleted tags. The other waited behind a purge that took 94 s amid partitions.
 At 1d894ab9, with the mend for the full disk, only the scenario with disks and the three of nights were run again, with seed 6112. They passed.
+The whole check was then repeated with a release build of 81e43563, seed 6113 and eight jobs. All 44 scenarios passed: 47 promises held, 10 are broken by known issues, and 8 were not checked.
+Only [one mend](bugs/garbage-hid-the-last-chance-of-a-purge.md) came after it.
 
 Not checked under faults are the night at full scale, `owl-rl` and `owl-el`, the states of corrections, releases from addresses or with imports, the standards of queries and shapes, aliases of an erased person, upgrades, and loss of power.
 
