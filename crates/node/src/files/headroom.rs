@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tessera_api::ShortOfRoom;
 use tessera_catalog::{Catalog, FileId, MemberCommand, Purpose};
 
+use super::store::FILES;
 use super::superseded::bytes_since_purge;
 use super::{FileError, FileStore};
 use crate::Node;
@@ -49,6 +50,7 @@ pub(super) async fn keep_warning(node: Arc<Node>) {
 }
 
 /// What uploads have taken of a disk since this node learned of a version.
+#[derive(Clone, Copy)]
 pub(super) struct Headroom {
     version: u64,
     closure_bytes: u64,
@@ -123,7 +125,11 @@ impl FileStore {
         if headroom.take(bytes, room_bytes, true) {
             Ok(())
         } else if self.is_purge_due(&catalog, headroom) {
-            Err(FileError::PurgeDue)
+            let mut collected = *headroom;
+            let fits =
+                bytes <= room_bytes && collected.take(bytes, room_bytes + self.unused_bytes(&catalog), true);
+            headroom.taken_bytes = collected.taken_bytes;
+            fits.then_some(()).ok_or(FileError::PurgeDue)
         } else {
             headroom.take(bytes, room_bytes, false).then_some(()).ok_or(FileError::Full)
         }
@@ -134,9 +140,17 @@ impl FileStore {
     fn is_purge_due(&self, catalog: &Catalog, headroom: &mut Headroom) -> bool {
         let much = headroom.disk_bytes / DISK_PER_FREED * catalog.members.nodes().len() as u64;
         let is_much = |bytes: u64| bytes * catalog.settings.copies().batch as u64 >= much;
-        let has_room = headroom.first_room_bytes >= headroom.bytes_for_a_purge();
-        (!catalog.is_purge_unfinished() || (has_room && is_much(bytes_since_purge(catalog))))
+        let has_room =
+            || headroom.first_room_bytes + self.unused_bytes(catalog) >= headroom.bytes_for_a_purge();
+        (!catalog.is_purge_unfinished() || (is_much(bytes_since_purge(catalog)) && has_room()))
             && is_much(*headroom.superseded_bytes.get_or_insert_with(|| self.superseded_bytes(catalog)))
+    }
+
+    /// What ended jobs have left here. It is about to be collected, so a purge would have its room.
+    fn unused_bytes(&self, catalog: &Catalog) -> u64 {
+        let is_unused = |id: &FileId| !catalog.files.recorded().contains_key(id) && catalog.is_closed(id.job);
+        let unused = self.list().into_iter().flatten().filter(is_unused);
+        unused.filter_map(|id| self.path(FILES, id).metadata().ok()).map(|it| it.len()).sum()
     }
 }
 
