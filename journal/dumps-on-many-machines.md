@@ -53,7 +53,8 @@ On night 4 comparing failed for lack of room, and the last sender said so and tr
 That load took 1,549 s, and no process was killed. **Night 4 took 804 s,** of which the release was 608 and the run 196. A node was killed 5 s into the run, and the next attempt began within a second.
 A minute later another node was left out as too slow. So the lost machine cost under 70 s, and the slower release more.
 
-Night 5, with the ontology's release, was not finished.
+**Night 5, with the ontology's release, did not fit.** The survivors had taken the lost node's copies, and its sender's files went to its neighbours, of which one had no room. So no hard night of dumps has been timed at this size.
+Meanwhile 18 of night 4's 21 large answers were compared, and were right. The 19th had not come after 90 s, when the machines were given back. In the first trial the large answers of nights 1 to 3 were not compared.
 
 ## Patches: the hosts were slower, not the code
 Three nights took 178, 175 and 168 s, where 0.4 had once taken 114. That looked like a regression. So 0.5 then ran on the same machines with the same files, and took **186, 187 and 244 s.**
@@ -74,8 +75,10 @@ All 30 answers after the base and all 46 after night 3 were right in both releas
 A night's additions and deletions [have some triples in common](the-rest-of-a-night.md#not-built), and 48 senders race, which would explain that. It was not checked.
 
 ## Queries
-None of 806,400 small queries beside the dumps and 187,200 beside the patches failed or was wrong. A machine asks 300 a minute. The 99th percentile of those was over a second in 240 of 2,688 minutes, and in 64 of 624.
+None of 1,252,800 small queries beside the dumps and 187,200 beside the patches failed or was wrong. A machine asks 300 a minute. The 99th percentile of those was over a second in 406 of 4,176 minutes, and in 64 of 624.
 The log does not give the share of all queries. Clients often left a node that "has stopped answering", and most often the two slowest machines.
+
+These trials took 203 core-hours.
 
 ## A thousand machines
 The 200 machines were not tried, since the times on 48 do not hold. What follows is a projection.
