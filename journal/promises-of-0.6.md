@@ -75,7 +75,7 @@ The person's own name came back only in these ways, which nothing was done about
 - A draft from the other side of a fork is restored with the name in it. The runbook asks for a repeated `erase` after a fork, but this restore does not stop to say so.
 
 Also left as it is: an erased record's IRI is taken as the name of a graph. A table's blank address comes back if the person's own row is gone from the tables, since nothing then links to it. Values that come before their link leave with their source's next whole release, but not with its patch.
-That limit, and a blank alias that other triples identify, were known issues. They are now stated as [ends of the promise](../docs/promises.md#where-they-end), and are not counted as broken.
+That limit, and a blank alias that other triples identify, were known issues. During these runs they stood as ends of the promise, and were not counted as broken. That weakened the promise while both scripts still showed the leaks, so they are [known issues](../docs/known-issues.md#erasing) again. With the alias, 11 promises are broken by known issues, and 7 are not checked.
 
 ## Verdicts that were set aside
 | verdict | why | reviewed by another |

@@ -94,3 +94,5 @@ A curator corrects a street, the source then sends another address, and the corr
 An *orphan* is a subject that nothing links to, and of which the head has no row. That alone would list each new record of a curator's own.
 So its correction must also have deleted something, or it must be a blank node that has only literals. A correction that renames a thing is listed without need, and a mere addition to a dropped IRI is missed.
 So is an orphan that only a tag still has, since a purge leaves no record of the edit that made it. The warning therefore says to erase the subject, which reaches the tags, where it first said to delete the triples.
+
+These cases stood for a while as ends of the promise. But an argument that they are hard to know mends nothing, so they are [open bugs](../docs/known-issues.md#erasing).
