@@ -1,4 +1,4 @@
-//! Directories on which release 0.4 or 0.5 was killed. Only that release can replay their logs. `data-0.4/make.py` tells the story.
+//! Directories on which release 0.4, 0.5 or 0.6 was killed. Only that release can replay their logs. `data-0.4/make.py` tells the story.
 
 use std::fs;
 use std::process::Command;
@@ -9,7 +9,7 @@ use crate::TESSERA;
 use crate::fourth_release::assert_publishes_the_draft;
 use crate::third_release::{answers, assert_answers, last_closure, old, put, start, unpacked_from};
 
-const RELEASES: [&str; 2] = ["0.4", "0.5"];
+const RELEASES: [&str; 3] = ["0.4", "0.5", "0.6"];
 
 fn assert_has_all(cluster: &Cluster) {
     assert_answers(cluster, answers(cluster).into_iter().filter(|(path, _)| path != "/admin/backup"));
@@ -52,7 +52,7 @@ fn one_from_long_ago_then_catches_up() {
             assert_has_all(&cluster);
             assert_eq!(
                 fs::read_to_string(cluster.data(2).join("FORMAT")).unwrap(),
-                "tessera data format 16\n"
+                "tessera data format 17\n"
             );
         }
     }

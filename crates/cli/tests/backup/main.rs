@@ -13,6 +13,7 @@ mod older_erasures;
 mod places;
 mod repeats;
 mod rivals;
+mod sixth_release;
 mod third_release;
 mod upgrade;
 mod waiting;

@@ -2,6 +2,7 @@
 
 They are laid out as those of `../data-0.3`, and `../backup/fourth_release.rs` opens them. Never make them again with a later build.
 `../data-0.5` has the stories `crashed`, `erased` and `corrected` of 0.5: give that binary first, and add `../data-0.5 STORY`.
+`../data-0.6` has `crashed` and `nightly` of 0.6, likewise.
 FIRST_PORT must be below 10000, such as 2100. The nodes call their old addresses, and would take in another test's empty nodes there.
 """
 
@@ -138,6 +139,52 @@ def corrected(cluster: Any) -> None:
     shutil.copy("bank.ttl", cluster.folder)
 
 
+def night(number: int) -> list[str]:
+    """Writes the dumps of a night, and returns their names. Each has all the patients, and one new test."""
+    tests = "".join(f":test{n} :patient :{['ann', 'bea'][n % 2]} ; :value {n} .\n" for n in range(number + 2))
+    people = "".join(f":{it} :age {n} ; :home [ :town '{it}ton' ] .\n" for n, it in enumerate(["ann", "bea", "cem"]))
+    beds = "".join(f"<x:ward{n % 2}> {{ :bed{n} :floor {n % 3} }}\n" for n in range(number, number + 8))
+    Path(f"bank-{number}.ttl").write_text(third.PREFIXES + people + tests)
+    Path(f"wards-{number}.trig").write_text(third.PREFIXES + beds)
+    return [f"bank-{number}.ttl", f"wards-{number}.trig"]
+
+
+def nightly(cluster: Any) -> None:
+    """Nights of two sources, with corrections before and after an erasure, a tag and a draft."""
+
+    def send(number: int, *options: str) -> None:
+        bank, wards = night(number)
+        cluster.run("ingest", "--replace", "--graph", "x:bank", bank, *options)
+        cluster.run("ingest", "--replace", "--source", "wards", wards, *options)
+        cluster.run("run", *options)
+
+    cluster.init()
+    cluster.run("admin", "archive", str(cluster.folder / "archive"))
+    cluster.run("admin", "owns", "^<http://example.org/patient>", "<http://example.org/home>")
+    cluster.run("dataset", "create", "ward", "--graphs", "x:ward0")
+    send(0)
+    cluster.update("age", "WITH <x:bank> DELETE { :bea :age 1 } INSERT { :bea :age 10 } WHERE {}")
+    town = "WITH <x:bank> DELETE {{ ?h :town ?t }} INSERT {{ ?h :town 'moved' }} WHERE {{ :{} :home ?h . ?h :town ?t }}"
+    cluster.update("town", town.format("bea"))
+    send(1)
+    cluster.run("tag", "cited")
+    cluster.run("erase", "--yes", "<http://example.org/ann>")
+    send(2)
+    cluster.update("later-town", town.format("cem"))
+    cluster.update("bed", "DELETE DATA { GRAPH <x:ward1> { :bed9 :floor 0 } }")
+    send(3)
+    send(4, "--draft", "open")
+    cluster.run("backup", str(cluster.folder / "backup"))
+    third.wait_until(lambda: not json.loads(cluster.get("/status")[1])["archive"]["lag_seconds"])
+    cluster.run("admin", "archive", "--off")
+    more = ["/versions/latest", "/versions/cited/triples", "/versions/latest/triples?draft=open"]
+    latest = json.loads(cluster.get(more[0])[1])["version"]
+    more += [f"/versions/{latest}/triples", f"/versions/{latest}/triples?form=canonical"]
+    (cluster.folder / "answers.json").write_text(json.dumps({it: cluster.get(it) for it in more}, indent=0))
+    for name in night(5):
+        shutil.copy(name, cluster.folder)
+
+
 def fold(cluster: Any, node: int) -> None:
     """Does what the manual says for a directory on which a node was killed."""
     cluster.start([node])
@@ -254,6 +301,7 @@ def main() -> None:
             (crashed, 3, FOURTH_RELEASE),
             (erased, 1, FOURTH_RELEASE),
             (corrected, 1, FOURTH_RELEASE),
+            (nightly, 1, FOURTH_RELEASE),
             (cliques, 1, FOURTH_RELEASE),
             (overlong, 1, FOURTH_RELEASE),
             (tidying, 1, FOURTH_RELEASE),
@@ -261,7 +309,7 @@ def main() -> None:
             (behind, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:
-            if only != story.__name__ and (only or story in (erased, corrected)):
+            if only != story.__name__ and (only or story in (erased, corrected, nightly)):
                 continue
             third.BINARY = binary
             with third.Cluster(Path(scratch, story.__name__), size) as cluster:
