@@ -51,7 +51,9 @@ pub use run::{
 };
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
-pub use source::{Filtered, Found, HashedMasks, KeyedHash, Reach, Source, Traces, Transfer};
+pub use source::{
+    EmptiedGraphs, Filtered, Found, HashedMasks, KeyedHash, Parent, Reach, Source, Traces, Transfer,
+};
 pub use status::{ArchiveStatus, LostBatches, NodeStatus, ShortOfRoom, Status};
 
 /// The header that names the one version an answer came from.

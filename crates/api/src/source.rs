@@ -75,9 +75,52 @@ pub struct Traces {
     pub parts: std::sync::Arc<[[u64; 2]]>,
     /// If it only keeps the id of an unchanged release, the id of the head that had the same rows.
     pub same_as: Option<Box<str>>,
+    /// If it is a patch, the graphs that its rows empty. Release 0.6 did not record that.
+    pub emptied: Option<Box<EmptiedGraphs>>,
+    /// If it is a release, the head that it was judged by. Release 0.6 did not record that.
+    pub parent: Option<Box<Parent>>,
+}
+
+/// What a source had when a release was judged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parent {
+    /// Nothing, so that is its first release.
+    None,
+    /// The release with this id.
+    Head(String),
+}
+
+impl Parent {
+    /// The id of that head.
+    pub fn id(&self) -> Option<&str> {
+        match self {
+            Self::None => None,
+            Self::Head(id) => Some(id),
+        }
+    }
+}
+
+/// The graphs that the rows of a batch empty, as its chunks have shown. Each is the hash of its IRI, so a purge need not erase it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct EmptiedGraphs {
+    /// Those that lose their rows, their edits and their sources, in order. Of very many, only those that have had a release.
+    pub ended: Vec<u64>,
+    /// Those in which it masks whatever they hold at its place, in order. They had no source when it was made.
+    pub cleared: Vec<u64>,
 }
 
 impl Traces {
+    /// The graphs that a patch takes from their sources, and whether all named graphs are among them. Up to release 0.6, its text told.
+    pub fn ended_graphs(&self) -> (&[u64], bool) {
+        match (&self.emptied, self.transfer.as_deref()) {
+            (Some(emptied), _) => (&emptied.ended, false),
+            (None, Some(Transfer { dropped: Some((graphs, named)), .. })) => (graphs, *named),
+            (None, Some(whole)) => (&whole.emptied, whole.empties_named),
+            (None, None) => (&[], false),
+        }
+    }
+
     /// How many nodes have lost only their links to a blocked term.
     pub fn unclear_nodes(&self) -> u64 {
         self.filtered.as_ref().map_or(0, |it| it.unclear)
@@ -155,7 +198,7 @@ impl std::fmt::Display for Filtered {
     }
 }
 
-/// What an update does to whole graphs. Each graph is the hash of its IRI, so a purge need not erase it.
+/// What the text of an update says of whole graphs, which may be more or less than its rows do. Each graph is the hash of its IRI.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Transfer {
@@ -170,18 +213,13 @@ pub struct Transfer {
     /// Whether it may have emptied others: it deletes all matches of a pattern, or the lists had no room.
     pub may_empty_more: bool,
     /// Those that it drops, clears or moves away without adding to them again, and so takes from their sources, and whether it does that to all named graphs.
-    /// Release 0.5 did not record that.
+    /// Only release 0.6 recorded that.
     pub dropped: Option<(Vec<u64>, bool)>,
 }
 
 impl Transfer {
     /// The most graphs in each of its lists, but for those that it drops.
     pub const GRAPHS_MAX: usize = 256;
-
-    /// The graphs that it takes from their sources, and whether all named graphs are among them.
-    pub fn dropped(&self) -> (&[u64], bool) {
-        self.dropped.as_ref().map_or((&self.emptied, self.empties_named), |(graphs, named)| (graphs, *named))
-    }
 }
 
 /// The graphs that a batch changes. Many graphs are recorded by the starts of their IRIs, so this may cover others too.

@@ -114,6 +114,7 @@ impl History {
                 Action::Delete,
                 Action::Delete,
                 Action::Clear,
+                Action::End,
                 Action::DeleteEverywhere,
                 Action::DeleteEverywhere,
             ] {
@@ -173,16 +174,16 @@ impl History {
             for (action, graph, triple) in clearing.into_iter().chain(batch.rows.iter().cloned()) {
                 let reaches = |quad: &(Graph, Triple)| {
                     (quad.0 == graph || action == Action::DeleteEverywhere)
-                        && (quad.1 == triple || action == Action::Clear)
+                        && (quad.1 == triple || action.empties())
                 };
-                if batch.band == Band::Reset {
+                if batch.band == Band::Reset || action == Action::End {
                     edits.retain(|quad, _| !reaches(quad));
                 }
                 match (batch.band, action) {
                     (Band::Edit, Action::Add | Action::Delete) => {
                         _ = edits.insert((graph, triple), action == Action::Add)
                     }
-                    (Band::Edit, _) => edits.extend(
+                    (Band::Edit, Action::Clear | Action::DeleteEverywhere) => edits.extend(
                         asserted(&supplied, &edits).into_iter().filter(reaches).map(|it| (it, false)),
                     ),
                     (_, Action::Add) => _ = supplied.insert((graph, triple)),
@@ -211,7 +212,10 @@ impl History {
                 && (batch.is_withdrawn
                     || cleared.filter(|graph| in_doubt.remove(&(batch.band, *graph))).count() > 0
                     || (!changeset.forgotten.is_empty()
-                        && batch.rows.iter().any(|row| row.0 == Action::DeleteEverywhere)));
+                        && batch
+                            .rows
+                            .iter()
+                            .any(|row| matches!(row.0, Action::DeleteEverywhere | Action::End))));
             if is_forgotten {
                 self.loaded.remove(&number);
                 changeset.forgotten.push(number as u64);
@@ -237,7 +241,7 @@ impl History {
                 let (builder, graph) =
                     (builders.last_mut().expect("one"), graph.as_deref().map(str::as_bytes));
                 match action {
-                    Action::Clear => builder.clear(graph),
+                    Action::Clear | Action::End => builder.empty(*action, graph),
                     _ => builder.push(*action, graph, triple.each_ref().map(String::as_bytes)),
                 }
             }

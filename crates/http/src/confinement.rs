@@ -3,11 +3,14 @@
 //! A caller that is confined to datasets *knows* the batches that it has sent, and the replacements of graphs that it may read. Any other
 //! batch does not exist for it. To show those with no hidden rows would tell which have some.
 
+use std::collections::HashSet;
+
 use tessera_api::{BatchKind, ListedBatch, Source};
 use tessera_catalog::{Batch, Catalog, Draft, Protection, Refusal};
 use tessera_node::{Error, Node};
-use tessera_rdf::{Action, Chunk, ChunkBuilder, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, UNNAMED_GRAPH, graph_hash};
 use tessera_read::VersionReader;
+use tessera_writes::Sources;
 
 use crate::sequences::Sequences;
 use crate::update_steps::Circumstances;
@@ -129,22 +132,30 @@ impl Caller {
         Ok(())
     }
 
-    /// The graph from which its updates delete a triple that no graph holds. That must stay in the batch, or the answer could not say that it still holds.
-    pub fn idle_graph(&self, protection: &Protection) -> Option<&str> {
+    /// The graph from which its updates delete a triple that no graph holds. That must stay in the batch, or the answer could not say that it
+    /// still holds. It is no source's, since the row would mask what a later release brings.
+    pub fn idle_graph(&self, protection: &Protection, sources: &Sources) -> Option<&str> {
         let patterns =
             [&self.writable, &self.readable].into_iter().flat_map(|it| it.patterns().unwrap_or_default());
         let starts = patterns.map(|it| it.trim_end_matches('*')).filter(|it| !it.is_empty());
-        starts
-            .chain([UNNAMED_GRAPH])
-            .find(|it| self.writable.has(Some(it)) && self.readable.has(Some(it)) && !protection.covers(it))
+        starts.chain([NO_GRAPH, UNNAMED_GRAPH]).find(|it| {
+            let is_open =
+                self.writable.has(Some(it)) && self.readable.has(Some(it)) && !protection.covers(it);
+            is_open && !sources.has_corrections(graph_hash(it))
+        })
     }
 }
 
+/// Stands for a graph that holds nothing.
+const NO_GRAPH: &str = "urn:tessera:nowhere";
+
 /// Turns each deletion from every graph into deletions from the graphs that hold its triple, as `reader` sees them. So it
-/// reaches no graph that is hidden from the caller, and is refused if it reaches another's. It blocks.
+/// reaches no graph that is hidden from the caller, is refused if it reaches another's, and does not depend on the release
+/// beneath it. The graphs that earlier rows of the step have `emptied` hold nothing that `reader` sees. It blocks.
 pub(crate) fn name_graphs(
     reader: &VersionReader,
     circumstances: &Circumstances,
+    emptied: &mut HashSet<u64>,
     chunk: &Chunk,
 ) -> Result<Chunk, Error> {
     let (idle, only) = (circumstances.idle_graph.as_deref(), circumstances.only_graphs.as_ref());
@@ -152,13 +163,17 @@ pub(crate) fn name_graphs(
     for (action, graph, triples) in chunk.changes() {
         let triples = Vec::from_iter(triples.iter().map(|it| it.map(|at| chunk.terms.get(at as usize))));
         match action {
-            Action::Clear => named.clear(chunk.graph(graph)),
+            Action::Clear | Action::End => {
+                emptied.insert(graph_hash(&chunk.graph_iri(graph)));
+                named.empty(action, chunk.graph(graph));
+            }
             Action::Add | Action::Delete => {
                 triples.iter().for_each(|it| named.push(action, chunk.graph(graph), *it))
             }
             Action::DeleteEverywhere => reader.for_graphs_holding(&triples, |triple, mut graphs| {
                 graphs.retain(|it| {
-                    only.is_none_or(|only| only.covers(it.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH)))
+                    let iri = it.as_deref().unwrap_or(UNNAMED_GRAPH);
+                    only.is_none_or(|only| only.covers(iri)) && !emptied.contains(&graph_hash(iri))
                 });
                 graphs.extend(idle.filter(|_| graphs.is_empty()).map(|it| Some(it.to_owned())));
                 for graph in graphs {

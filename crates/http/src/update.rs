@@ -25,6 +25,7 @@ use tessera_ingest::{Condition, NewBatch};
 use tessera_node::{Error, Node, now_ms};
 use tessera_query::Footprint;
 use tessera_query::sparql::Outline;
+use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 use tessera_read::{ClosureName, Digests, Reads, UpdateRequest, VersionReader, Wanted};
 use tessera_writes::Content;
 use tokio::sync::Mutex;
@@ -76,10 +77,15 @@ struct Update<'a> {
     failed_graphs: Option<tessera_api::GraphPatterns>,
     /// Whether its deletions from every graph are to name the graphs.
     names_graphs: bool,
-    /// The hashes of the graphs that it fills anew, and that belong to sources.
-    source_graphs: Vec<u64>,
     /// If it stands for a `PUT`, and so deletes all of a graph: what that is to hold.
     content: Option<Arc<Content>>,
+}
+
+/// Why the graph with this IRI cannot be made equal to something.
+pub(crate) fn cannot_compare(iri: &str) -> Error {
+    Error::Forbidden(format!(
+        "nothing was changed, as <{iri}> belongs to a source, and this request may not read which rows differ. Name the triples to add and to delete"
+    ))
 }
 
 /// Saves the edits that make a `graph` equal some `content`.
@@ -90,7 +96,7 @@ pub(crate) async fn make_equal(
     graph: Option<String>,
     content: Content,
 ) -> Result<Batch, Error> {
-    let iri = graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH);
+    let iri = graph.as_deref().unwrap_or(UNNAMED_GRAPH);
     let request = Arc::new(UpdateRequest {
         // The comment tells a retry from another request.
         text: format!("DELETE WHERE {{ GRAPH <{iri}> {{ ?s ?p ?o }} }} # {:x}", content.digest()),
@@ -112,7 +118,6 @@ pub(crate) async fn make_equal(
         protection: Arc::default(),
         failed_graphs: None,
         names_graphs: false,
-        source_graphs: Vec::new(),
         content: Some(content.into()),
     };
     update.save_once(&Footprint::everything()).await
@@ -171,12 +176,9 @@ pub(crate) async fn update(
         BatchKind::Patch => write.uploads.sources(&node.catalog().await?, write.draft.name()).await?,
         _ => Default::default(),
     };
-    let deleted =
-        outline.deleted.clone().filter(|_| write.dataset.is_none() && sources.heads().next().is_some());
+    let deleted = outline.deleted.clone().filter(|_| sources.heads().next().is_some());
     let names_graphs = deleted.is_some() || (outline.deletes_everywhere && write.caller.is_confined());
     let reads_all = outline.reads.clone().into_iter().chain(deleted).reduce(Footprint::and);
-    let refilled = outline.transfer.iter().flat_map(|it| &it.refilled);
-    let source_graphs = refilled.copied().filter(|&it| sources.owns(it)).collect();
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
     let guard = same_protection(may_delete_anywhere.then(|| protection.clone()));
     let update = Update {
@@ -189,7 +191,6 @@ pub(crate) async fn update(
         protection,
         failed_graphs,
         names_graphs,
-        source_graphs,
         content: None,
     };
     // The guards have decided whether a deletion is known by its text or by its rows, and may have been others at its first try.
@@ -218,11 +219,7 @@ pub(crate) async fn update(
 impl Update<'_> {
     fn batch(&self) -> NewBatch {
         let transfer = self.outline.transfer.clone();
-        let sees_only_some_graphs = self.write.dataset.is_some() || self.write.caller.datasets.is_some();
-        let mut new =
-            NewBatch { transfer, ..self.write.batch(self.outline.kind, self.outline.graph.clone()) };
-        new.intent.sees_only_some_graphs = sees_only_some_graphs;
-        new
+        NewBatch { transfer, ..self.write.batch(self.outline.kind, self.outline.graph.clone()) }
     }
 
     /// Evaluates it on the version of `reader`, and saves the changes.
@@ -230,17 +227,30 @@ impl Update<'_> {
         let Self { reads, request, outline, write: WriteRequest { uploads, caller, id, .. }, .. } = self;
         // The retry of an update that reads nothing is known by its rows.
         new.numbers_by_graph = !(outline.has_blank_data && uploads.was_saved_by_0_4(&new).await?);
+        let catalog = self.node.consensus.local();
+        let sources = match outline.kind {
+            BatchKind::Patch => uploads.sources(&catalog, self.write.draft.name()).await?,
+            _ => Default::default(),
+        };
+        let dataset = self.write.dataset.as_deref().map(|it| catalog.dataset(it)).transpose()?;
+        let is_read = |iri: &str| dataset.is_none_or(|it| it.definition.graphs.covers(iri));
+        let corrected = outline.targets.iter().filter(|it| sources.has_corrections(graph_hash(it)));
+        if let Some(iri) = corrected.clone().find(|it| !is_read(it)) {
+            caller.writable.check(Some(iri))?;
+            return Err(cannot_compare(iri));
+        }
+        let is_ended = |iri: &str| iri != UNNAMED_GRAPH && is_read(iri) && caller.writable.has(Some(iri));
         let circumstances = &Circumstances {
             numbers_by_graph: new.numbers_by_graph,
             moves_to_new_nodes: uploads.copies_from_drafted_graph(&new),
             now_ms: now_ms(),
             only_graphs: self.failed_graphs.clone(),
             names_graphs: self.names_graphs,
-            source_graphs: self.source_graphs.clone(),
-            idle_graph: caller
-                .idle_graph(self.node.consensus.local().settings.protection())
-                .map(str::to_owned),
+            source_graphs: corrected.map(|it| graph_hash(it)).collect(),
+            source_iris: if outline.ends_named { sources.to_end(is_ended) } else { Vec::new() },
+            idle_graph: caller.idle_graph(catalog.settings.protection(), &sources).map(str::to_owned),
         };
+        drop(catalog);
         let digests = &Digests::default();
         if new.draft.is_some() {
             new.update = KeptUpdate::describe(request, outline, circumstances, digests);

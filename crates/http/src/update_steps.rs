@@ -34,6 +34,8 @@ pub(crate) struct Circumstances {
     pub idle_graph: Option<String>,
     #[serde(default)]
     pub source_graphs: Vec<u64>,
+    #[serde(default)]
+    pub source_iris: Vec<String>,
     /// The graphs of its dataset, if that has no closure, so that the one of all graphs stands in. A draft has no dataset.
     #[serde(skip)]
     pub only_graphs: Option<GraphPatterns>,
@@ -120,6 +122,8 @@ impl Evaluation<'_> {
             has_all_graphs: reader.name.dataset.is_none(),
             moves_to_new_nodes,
             source_graphs: circumstances.source_graphs.clone(),
+            source_iris: circumstances.source_iris.clone(),
+            names_graphs,
             now,
             made,
             is_last,
@@ -127,7 +131,8 @@ impl Evaluation<'_> {
         let (request, digests) = (self.request.clone(), self.digests.clone());
         let chunks = self.reads.queries.changes(reader.clone(), (request, step), sender, digests).await?;
         Ok(if names_graphs {
-            Box::new(chunks.map(move |it| name_graphs(&reader, &circumstances, &it?)))
+            let mut emptied = Default::default();
+            Box::new(chunks.map(move |it| name_graphs(&reader, &circumstances, &mut emptied, &it?)))
         } else {
             chunks
         })

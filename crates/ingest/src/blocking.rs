@@ -172,7 +172,7 @@ impl Uploads {
         for chunk in batch.chunks.iter().filter(|_| !is_replacement) {
             let blocked = blocked.clone();
             let read = move |chunk: Chunk| {
-                let clears = chunk.changes().filter(|(action, ..)| *action == Action::Clear);
+                let clears = chunk.changes().filter(|(action, ..)| action.empties());
                 (
                     Vec::from_iter(blocked.rows_in(&chunk, |action, _| action != Action::Add)),
                     Vec::from_iter(clears.map(|(_, graph, _)| iri_of(&chunk, graph).map(String::from))),

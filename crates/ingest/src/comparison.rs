@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tessera_api::{BatchKind, KeyedHash};
 use tessera_catalog::{Batch, Refusal};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, Kind};
+use tessera_rdf::{Chunk, Kind};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -69,9 +69,10 @@ impl RowHasher {
         let terms = SipHash(self.key).of_each(chunk.terms.iter().map(text));
         let mut rows = Vec::with_capacity(chunk.triples.len() + 8);
         for (action, graph, triples) in chunk.changes() {
-            let operation = self.hash(&[&[action as u8], chunk.graph(graph).unwrap_or_default()].concat());
+            let operation =
+                self.hash(&[&[action.code_in_hashes()], chunk.graph(graph).unwrap_or_default()].concat());
             // A replacement is saved after such a row, and not sent with it.
-            if action == Action::Clear && !is_replacement {
+            if action.empties() && !is_replacement {
                 rows.push(operation | CLEARS);
             }
             let first = rows.len();

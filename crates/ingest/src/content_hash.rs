@@ -49,9 +49,10 @@ impl ContentHash {
             }
         };
         for (action, graph, triples) in chunk.changes() {
-            let operation = xxh3_128_with_seed(chunk.graph(graph).unwrap_or_default(), action as u64);
+            let operation =
+                xxh3_128_with_seed(chunk.graph(graph).unwrap_or_default(), action.code_in_hashes().into());
             let seed = if (action, graph) == (Action::Add, None) { 0 } else { operation as u64 };
-            if action == Action::Clear {
+            if action.empties() {
                 add_row(operation);
             }
             for triple in triples {

@@ -166,8 +166,6 @@ pub struct Intent {
     pub is_patch: bool,
     /// It is a repeat that is refused unless its rows are in force.
     pub in_force: Option<InForceTest>,
-    /// It is an update for which all graphs are only those of a dataset or a token.
-    pub sees_only_some_graphs: bool,
 }
 
 /// Says something of a batch.

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tessera_api::{Found, GraphPatterns, Prefixes, Reach};
+use tessera_api::{EmptiedGraphs, Found, GraphPatterns, Prefixes, Reach};
 use tessera_catalog::texts_bytes;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, Opening, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, Opening, UNNAMED_GRAPH, graph_hash};
 
 /// What the graphs, and what the prefixes, may take in a batch's record.
 const GRAPHS_BYTES_MAX: usize = 2 << 10;
@@ -26,19 +26,22 @@ pub(crate) struct Reached {
     graphs: Mutex<GraphPatterns>,
     removed_from: Mutex<GraphPatterns>,
     deleted_rows: Mutex<u64>,
-    clears: Mutex<bool>,
+    /// The hashes of the graphs that are ended, and of those that are cleared.
+    emptied: Mutex<[BTreeSet<u64>; 2]>,
     /// The size of the chunks that delete from every graph, and the first few of them.
     deleting: Mutex<(usize, Vec<Chunk>)>,
 }
 
 impl Reached {
     pub fn note(&self, chunk: &Chunk) {
-        let removals =
-            chunk.changes().filter(|(action, ..)| matches!(action, Action::Delete | Action::Clear));
+        let removals = chunk.changes().filter(|(action, ..)| *action == Action::Delete || action.empties());
         for graph in BTreeSet::from_iter(removals.map(|(_, graph, _)| graph)) {
             self.removed_from.lock().add_within(&chunk.graph_iri(graph), GRAPHS_BYTES_MAX);
         }
-        *self.clears.lock() |= chunk.changes().any(|(action, ..)| action == Action::Clear);
+        for (action, graph, _) in chunk.changes().filter(|it| it.0.empties()) {
+            self.emptied.lock()[usize::from(action == Action::Clear)]
+                .insert(graph_hash(&chunk.graph_iri(graph)));
+        }
         let deletions = chunk.changes().filter(|(action, ..)| *action != Action::Add);
         *self.deleted_rows.lock() += deletions.map(|(.., triples)| triples.len() as u64).sum::<u64>();
         let targets =
@@ -64,6 +67,12 @@ impl Reached {
         self.graphs.lock().clone()
     }
 
+    /// Those that its rows have emptied.
+    pub fn emptied(&self) -> EmptiedGraphs {
+        let [ended, cleared] = self.emptied.lock().each_ref().map(|it| it.iter().copied().collect());
+        EmptiedGraphs { ended, cleared }
+    }
+
     /// For the record of a batch whose request named this `graph`. To `find` graphs only spares work, so it may fail.
     pub async fn take(
         &self,
@@ -74,7 +83,7 @@ impl Reached {
         let mut reach =
             Box::new(Reach { graphs: std::mem::take(&mut *self.graphs.lock()), ..Reach::default() });
         reach.removes_from = Some(std::mem::take(&mut *self.removed_from.lock()));
-        reach.clears_none = !*self.clears.lock();
+        reach.clears_none = self.emptied.lock().iter().all(BTreeSet::is_empty);
         reach.deleted_rows = std::mem::take(&mut *self.deleted_rows.lock());
         let (bytes, chunks) = std::mem::take(&mut *self.deleting.lock());
         if bytes > 0 {

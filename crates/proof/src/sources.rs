@@ -47,7 +47,7 @@ impl ChunkSummary {
         if run.memory_bytes() >= SPILLED_BYTES_MIN {
             run.spill(scratch)?;
         }
-        Ok(Self { hashes: run, clears: chunk.changes().any(|(action, ..)| action == Action::Clear) })
+        Ok(Self { hashes: run, clears: chunk.changes().any(|(action, ..)| action.empties()) })
     }
 }
 
@@ -102,7 +102,7 @@ impl WantedFacts {
             }
             let mut is_new = |fact| seen.insert((*action as u8, graph.clone(), fact));
             let facts = Vec::from_iter(facts.iter().copied().filter(|&fact| is_new(Some(fact))));
-            if !facts.is_empty() || *action == Action::Clear && is_new(None) {
+            if !facts.is_empty() || action.empties() && is_new(None) {
                 deletions.push(Mention { action: *action, graph: graph.clone(), facts });
             }
         };
@@ -132,10 +132,10 @@ impl WantedFacts {
             let [subject, predicate, object] = triple.map(|term| numbers[term as usize]);
             self.facts.get(&[subject?, predicate?, object?]).copied()
         };
-        let mention = move |(action, graph, triples): (_, _, &[[u32; 3]])| {
+        let mention = move |(action, graph, triples): (Action, _, &[[u32; 3]])| {
             let facts = Vec::from_iter(triples.iter().filter_map(&position));
             let graph = || chunk.graph(graph).map(graph_key);
-            (action == Action::Clear || !facts.is_empty()).then(|| Mention { action, graph: graph(), facts })
+            (action.empties() || !facts.is_empty()).then(|| Mention { action, graph: graph(), facts })
         };
         let matters = |it: &Mention| {
             it.action == Action::DeleteEverywhere
@@ -180,7 +180,7 @@ impl Replay {
                         facts.iter().for_each(|fact| standings.get_mut(fact).into_iter().for_each(take));
                     }
                 }
-                Action::Clear => own.values_mut().for_each(take),
+                Action::Clear | Action::End => own.values_mut().for_each(take),
             }
         }
         Self(graphs)

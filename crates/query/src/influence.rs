@@ -12,7 +12,7 @@ use std::iter::zip;
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Action, Chunk, Kind};
+use tessera_rdf::{Chunk, Kind};
 use tessera_rules::{Element, Rule, RuleSet, SAME_AS, Slot, Test, UpperRule};
 use tessera_store::Id;
 use xxhash_rust::xxh3::xxh3_64;
@@ -129,9 +129,7 @@ impl Influence {
 
     /// Notes the changes of some `chunks` of batches. Whether a triple is added or deleted makes no difference.
     pub fn note(&mut self, closure: &Closure, chunks: &[Chunk]) -> Result<()> {
-        if self.is_unbounded
-            || chunks.iter().flat_map(Chunk::changes).any(|(action, ..)| action == Action::Clear)
-        {
+        if self.is_unbounded || chunks.iter().flat_map(Chunk::changes).any(|(action, ..)| action.empties()) {
             self.is_unbounded = true;
             return Ok(());
         }

@@ -40,6 +40,7 @@ impl Standing {
     pub fn after(self, band: Band, action: Action) -> Self {
         let adds = action == Action::Add;
         match (band, action) {
+            (_, Action::End) => Self::default(),
             (Band::Edit, Action::Clear | Action::DeleteEverywhere) if !self.is_asserted() => self,
             (Band::Edit, _) => Self { edit: Some(adds), ..self },
             (Band::Release, _) => Self { is_supplied: adds, ..self },

@@ -32,7 +32,7 @@ impl ChunkBuilder {
 
     /// Adds a triple to `graph`, or deletes it there.
     pub fn push(&mut self, action: Action, graph: Option<&[u8]>, triple: [&[u8]; 3]) {
-        assert_ne!(action, Action::Clear, "clearing takes no triple");
+        assert!(!action.empties(), "emptying takes no triple");
         assert!(action != Action::DeleteEverywhere || graph.is_none(), "deleting everywhere takes no graph");
         let triple = triple.map(|term| self.terms.intern(term));
         self.push_positions(action, graph, triple);
@@ -55,9 +55,15 @@ impl ChunkBuilder {
         }
     }
 
-    /// Empties `graph`.
+    /// Deletes all that `graph` holds.
     pub fn clear(&mut self, graph: Option<&[u8]>) {
-        self.begin(Action::Clear, graph.and_then(named_graph));
+        self.empty(Action::Clear, graph);
+    }
+
+    /// Adds a row with an `action` that [empties](Action::empties) `graph`.
+    pub fn empty(&mut self, action: Action, graph: Option<&[u8]>) {
+        assert!(action.empties(), "any other action takes triples");
+        self.begin(action, graph.and_then(named_graph));
     }
 
     #[inline(always)]

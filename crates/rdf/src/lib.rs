@@ -69,7 +69,9 @@ pub use source::{BadLines, Source};
 pub use structures::{Relabelling, Structures};
 pub use term::{Kind, Terms, term_hash};
 pub use text::{check_terms, from_text, to_text};
-pub use unnamed::{DEFAULT_GRAPH_NAMES, UNNAMED_GRAPH, graph_hash, graph_iri, means_unnamed_graph};
+pub use unnamed::{
+    DEFAULT_GRAPH_NAMES, UNNAMED_GRAPH, graph_hash, graph_iri, means_unnamed_graph, named_graph,
+};
 
 /// Some editors put it before UTF-8. It means nothing.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();

@@ -19,7 +19,7 @@ pub fn graph_iri(term: Option<&[u8]>) -> std::borrow::Cow<'_, str> {
 }
 
 /// The canonical text of a graph's IRI, unless that means the unnamed graph.
-pub(crate) fn named_graph(text: &[u8]) -> Option<&[u8]> {
+pub fn named_graph(text: &[u8]) -> Option<&[u8]> {
     Some(text).filter(|text| !means_unnamed_graph(&text[1..text.len() - 1]))
 }
 

@@ -51,10 +51,10 @@ impl Rows {
     fn with(mut self, chunk: &Chunk) -> Self {
         for (action, graph, triples) in chunk.changes() {
             let triples = triples.iter().map(|it| Some(it.map(|at| chunk.terms.get(at as usize))));
-            for triple in triples.chain((action == Action::Clear).then_some(None)) {
+            for triple in triples.chain(action.empties().then_some(None)) {
                 let side = usize::from(action == Action::Add);
                 self.turns += (self.turns + side) % 2;
-                let place = (self.turns, action as u8, chunk.graph(graph));
+                let place = (self.turns, action.code_in_hashes(), chunk.graph(graph));
                 let is_new = |term: &[u8]| self.scope.as_ref().is_some_and(|it| it.has(term));
                 let (structures, count) = &mut self.with_new_nodes;
                 match triple.filter(|it| side == 1 && *count < HASHES_MAX && it.iter().copied().any(is_new)) {

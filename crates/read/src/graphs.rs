@@ -128,7 +128,7 @@ impl Versions {
                 for (action, graph, _) in chunk.changes() {
                     let graph = chunk.graph(graph).map(<[u8]>::to_vec);
                     match action {
-                        Action::Clear => drop(graphs.insert(graph, false)),
+                        Action::Clear | Action::End => drop(graphs.insert(graph, false)),
                         Action::Add => {
                             drop(graphs.entry(graph).and_modify(|is_refilled| *is_refilled = true))
                         }

@@ -22,14 +22,14 @@ pub fn asserted(batches: &[(Band, Chunk)]) -> BTreeSet<Quad> {
             let reaches = |quad: &Quad| match action {
                 Action::Add | Action::Delete => quads.contains(quad),
                 Action::DeleteEverywhere => quads.contains(&(None, quad.1.clone())),
-                Action::Clear => quad.0 == graph,
+                Action::Clear | Action::End => quad.0 == graph,
             };
-            edits.retain(|quad, _| *band != Band::Reset || !reaches(quad));
+            edits.retain(|quad, _| (*band != Band::Reset && action != Action::End) || !reaches(quad));
             match (band, action) {
                 (Band::Edit, Action::Add | Action::Delete) => {
                     edits.extend(quads.into_iter().map(|it| (it, action == Action::Add)));
                 }
-                (Band::Edit, _) => {
+                (Band::Edit, Action::Clear | Action::DeleteEverywhere) => {
                     edits.extend(held(&supplied, &edits).into_iter().filter(reaches).map(|it| (it, false)))
                 }
                 (_, Action::Add) => supplied.extend(quads),
@@ -52,7 +52,7 @@ pub fn random_batch(random: &mut Rng) -> (Band, Chunk) {
     let (mut chunk, graph) = (ChunkBuilder::default(), [None, Some(&b"<e:g>"[..])][random.usize(..2)]);
     match band {
         Band::Edit => {
-            let actions = [Add, Add, Add, Delete, Delete, DeleteEverywhere, Clear];
+            let actions = [Add, Add, Add, Delete, Delete, DeleteEverywhere, Clear, End];
             fill(&mut chunk, random, 4, &actions, &[None, Some(b"<e:g>")]);
         }
         Band::Release if random.bool() => fill(&mut chunk, random, 4, &[Add, Delete], &[graph]),
@@ -80,7 +80,7 @@ fn fill(
         let (action, graph) = (actions[random.usize(..actions.len())], graphs[random.usize(..graphs.len())]);
         let object = [&b"<e:a>"[..], b"_:tsrb", b"<e:g>"][random.usize(..3)];
         match action {
-            Action::Clear => chunk.clear(graph),
+            Action::Clear | Action::End => chunk.empty(action, graph),
             Action::DeleteEverywhere => chunk.push(action, None, [b"<e:s>", b"<e:p>", object]),
             _ => chunk.push(action, graph, [b"<e:s>", b"<e:p>", object]),
         }

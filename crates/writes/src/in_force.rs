@@ -26,7 +26,7 @@ impl InForce {
     /// Takes note of the next rows of a file. If they `were_applied` just before the batches that are to be replayed, they begin in force.
     pub fn note(&mut self, chunk: &Chunk, were_applied: bool) {
         self.standings.only_in(chunk.changes().map(|it| graph_hash(&chunk.graph_iri(it.1))));
-        self.standings.follow(chunk, |action| action != Action::Clear);
+        self.standings.follow(chunk, |action| !action.empties());
         self.wanted.extend(self.rows_of(chunk));
         if were_applied {
             self.replay(chunk, Band::Edit);

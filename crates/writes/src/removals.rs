@@ -40,7 +40,7 @@ impl Removals {
             let graph = if action == Action::DeleteEverywhere { EVERY_GRAPH } else { graph };
             match action {
                 Action::Add => {}
-                Action::Clear => drop(places.insert(graph, place)),
+                Action::Clear | Action::End => drop(places.insert(graph, place)),
                 Action::Delete | Action::DeleteEverywhere => {
                     places.extend(triples.iter().map(|it| (quad_hash(&terms, graph, it), place)));
                     self.subjects.extend(triples.iter().map(|it| terms[it[0] as usize] as u32));
@@ -124,7 +124,7 @@ impl Removals {
     }
 }
 
-/// The rows of a chunk that clear a graph, and those that `stay`, with only the terms that they use. `None` if that is the whole chunk.
+/// The rows of a chunk that empty a graph, and those that `stay`, with only the terms that they use. `None` if that is the whole chunk.
 /// A row is given by the number, action and graph of its operation, and by its triple.
 pub(crate) fn filtered(
     chunk: &Chunk,
@@ -132,8 +132,8 @@ pub(crate) fn filtered(
 ) -> Option<Chunk> {
     let mut left = ChunkBuilder::default();
     for (number, (action, graph, triples)) in (0..).zip(chunk.changes()) {
-        if action == Action::Clear {
-            left.clear(chunk.graph(graph));
+        if action.empties() {
+            left.empty(action, chunk.graph(graph));
         }
         for triple in triples.iter().filter(|triple| stays((number, action, graph), **triple)) {
             left.push(action, chunk.graph(graph), triple.map(|position| chunk.terms.get(position as usize)));
@@ -161,7 +161,7 @@ impl Survivors {
         let terms = term_hashes(self.seed, chunk);
         for (action, graph, triples) in chunk.changes() {
             let graph = graph_hash(&terms, graph);
-            self.quads.extend((action == Action::Clear).then_some(graph));
+            self.quads.extend(action.empties().then_some(graph));
             self.quads.extend(triples.iter().map(|triple| quad_hash(&terms, graph, triple)));
         }
     }
@@ -171,8 +171,8 @@ impl Survivors {
         let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
         for (action, graph, triples) in chunk.changes() {
             let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
-            if action == Action::Clear && self.quads.contains(&graph) {
-                left.clear(name);
+            if action.empties() && self.quads.contains(&graph) {
+                left.empty(action, name);
             }
             for triple in triples {
                 if self.quads.contains(&quad_hash(&terms, graph, triple)) {
@@ -238,7 +238,10 @@ fn a_purge_changes_no_later_outcome_and_leaves_only_what_is_asserted_in_any_numb
             assert!(own.is_subset(&asserted(&whole)), "seed {seed}");
             assert_eq!(BTreeSet::from_iter(chunk.terms.iter()), used.collect(), "seed {seed}");
         }
-        let later = std::iter::repeat_with(|| random_batch(&mut random)).filter(|it| it.0 != Band::Reset);
+        let later = std::iter::repeat_with(|| random_batch(&mut random)).filter(|(band, chunk)| {
+            // The records end the hashed masks, and this test has none.
+            *band != Band::Reset && chunk.changes().all(|it| it.0 != Action::End)
+        });
         let later = Vec::from_iter(later.take(3));
         batches.extend(later.iter().cloned().map(sifted));
         assert_eq!(asserted(&batches), asserted(&[whole, later].concat()), "seed {seed}");

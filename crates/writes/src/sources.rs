@@ -3,6 +3,7 @@
 //! Invariant: this follows from those parts of the batches' records that nothing ever rewrites. So whatever keeps the records, such as
 //! sealing, a purge, a backup or a salvage, keeps the sources too, and a withdrawal or a draft changes them as it changes the rows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
@@ -47,6 +48,8 @@ pub struct SourceChange {
     graphs: Vec<(u64, Option<Arc<Head>>)>,
     /// Whether all named graphs are taken from their sources.
     ends_named: bool,
+    /// Whether rows end those graphs, so that its later rows are edits that hold.
+    has_later_edits: bool,
     /// Those of its masks that a purge has left.
     masks: Arc<[HashedMasks]>,
 }
@@ -83,15 +86,20 @@ impl SourceChange {
                 (heads, false)
             }
             BatchKind::Replace if triples == 0 => (only(None), false),
-            BatchKind::Patch if let Some(whole) = &record.traces.transfer => {
-                let (graphs, named) = whole.dropped();
+            BatchKind::Patch => {
+                let (graphs, named) = record.traces.ended_graphs();
                 (graphs.iter().map(|&graph| (graph, None)).collect(), named)
             }
             // A replacement among these is an edit that makes the graph equal its content.
             _ => (Vec::new(), false),
         };
         let is_any = !graphs.is_empty() || ends_named || !record.traces.masks.is_empty();
-        is_any.then(|| Self { graphs, ends_named, masks: record.traces.masks.as_slice().into() })
+        is_any.then(|| Self {
+            has_later_edits: record.traces.emptied.is_some() && !graphs.is_empty(),
+            graphs,
+            ends_named,
+            masks: record.traces.masks.as_slice().into(),
+        })
     }
 
     /// Whether it gives the graph with this IRI a head, or takes it from its source.
@@ -107,6 +115,8 @@ pub struct Sources {
     changes: OrdMap<(u64, u64), Option<Arc<Head>>>,
     /// The sequences of the batches that take all named graphs from their sources.
     ends_of_named: OrdSet<u64>,
+    /// The sequences of the batches whose own edits outlive their ending of a graph.
+    with_later_edits: OrdSet<u64>,
     /// By the sequence of their batch.
     masks: OrdMap<u64, Arc<[HashedMasks]>>,
 }
@@ -116,6 +126,7 @@ impl Sources {
     pub fn add(&mut self, sequence: u64, change: &SourceChange) {
         self.changes.extend(change.graphs.iter().map(|(graph, head)| ((*graph, sequence), head.clone())));
         self.ends_of_named.extend(change.ends_named.then_some(sequence));
+        self.with_later_edits.extend(change.has_later_edits.then_some(sequence));
         self.masks.extend((!change.masks.is_empty()).then(|| (sequence, change.masks.clone())));
     }
 
@@ -123,6 +134,7 @@ impl Sources {
     pub fn remove(&mut self, sequence: u64, change: &SourceChange) {
         change.graphs.iter().for_each(|(graph, _)| drop(self.changes.remove(&(*graph, sequence))));
         self.ends_of_named.remove(&sequence);
+        self.with_later_edits.remove(&sequence);
         self.masks.remove(&sequence);
     }
 
@@ -148,7 +160,7 @@ impl Sources {
         std::iter::once(sequence).chain(earlier).map_while(move |sequence| self.head_before(graph, sequence))
     }
 
-    /// The sequence of the last batch that has ended the edits of the graph with this IRI, or 0. The later edits are its corrections.
+    /// The sequence through which the edits of the graph with this IRI have been ended, or 0. The later edits are its corrections.
     pub fn last_reset(&self, graph: &str) -> u64 {
         self.last_reset_of(graph_hash(graph))
     }
@@ -157,7 +169,9 @@ impl Sources {
         let mut changes = self.changes.range((graph, 0)..=(graph, u64::MAX));
         let own = changes.rfind(|(_, head)| head.as_ref().is_none_or(|it| !it.keeps_edits));
         let of_all = self.ends_of_named.get_max().filter(|_| graph != graph_hash(UNNAMED_GRAPH));
-        own.map(|((_, sequence), _)| sequence).max(of_all).copied().unwrap_or(0)
+        let own =
+            own.map(|(&(_, sequence), _)| sequence - u64::from(self.with_later_edits.contains(&sequence)));
+        own.max(of_all.copied()).unwrap_or(0)
     }
 
     /// The hashes of the graphs that have ever had a release, with repeats.
@@ -167,9 +181,40 @@ impl Sources {
 
     /// Whether a mask of the batch with this `sequence`, in the `graph` with this hash, holds for the next release.
     pub fn is_correction(&self, sequence: u64, graph: u64) -> bool {
+        self.has_corrections(graph) && sequence > self.last_reset_of(graph)
+    }
+
+    /// Whether the edits of the `graph` with this hash are corrections: a source owns it, or its head only lacks it.
+    pub fn has_corrections(&self, graph: u64) -> bool {
         let last =
             self.changes.range((graph, 0)..=(graph, u64::MAX)).next_back().and_then(|it| it.1.as_ref());
-        (self.owns(graph) || last.is_some_and(|it| it.is_lacking)) && sequence > self.last_reset_of(graph)
+        self.owns(graph) || last.is_some_and(|it| it.is_lacking)
+    }
+
+    /// The IRIs that an update must end to take all the graphs that it `reaches` from their sources, even those that are empty.
+    /// A source of quads that would be left without any is among them.
+    pub fn to_end(&self, reaches: impl Fn(&str) -> bool) -> Vec<String> {
+        let held =
+            Vec::from_iter(self.last_of_each().filter(|it| self.has_corrections(graph_hash(&it.graph))));
+        let is_graph = |it: &Head| source_of_quads(&it.graph).is_none();
+        let staying = BTreeSet::from_iter(
+            held.iter().filter(|it| is_graph(it) && !reaches(&it.graph)).map(|it| &it.source),
+        );
+        let ended =
+            held.iter().filter(|it| reaches(&it.graph) && (is_graph(it) || !staying.contains(&it.source)));
+        ended.map(|it| it.graph.clone()).collect()
+    }
+
+    /// For each graph whose last change is a release, what that has made its head. It looks at no earlier release.
+    fn last_of_each(&self) -> impl Iterator<Item = &Head> {
+        let last_before = |graph| self.changes.range(..(graph, 0)).next_back();
+        std::iter::successors(last_before(u64::MAX), move |it| last_before(it.0.0))
+            .filter_map(|it| it.1.as_deref())
+    }
+
+    /// Whether the `graph` with this hash has ever had a release that is not withdrawn.
+    pub fn was_released(&self, graph: u64) -> bool {
+        self.changes.range((graph, 0)..=(graph, u64::MAX)).any(|it| it.1.is_some())
     }
 
     /// Whether the `graph` with this hash is a source's.
@@ -245,7 +290,7 @@ impl Sources {
     }
 
     /// The ids of the purged corrections of which a release has brought a masked row back, in a changed structure.
-    pub fn purged_conflicts(&self) -> std::collections::BTreeSet<&String> {
+    pub fn purged_conflicts(&self) -> BTreeSet<&String> {
         let all = self.masks.iter().flat_map(|(sequence, all)| all.iter().map(move |it| (*sequence, it)));
         let changes = all
             .filter(|(sequence, it)| !it.conflicts.is_empty() && *sequence >= self.last_reset_of(it.graph));

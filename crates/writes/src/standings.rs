@@ -26,7 +26,7 @@ struct Graph {
     /// Whether all its triples are followed.
     is_whole: bool,
     /// Each with the number of its batch.
-    clearings: Vec<(Band, u64)>,
+    clearings: Vec<(Band, Action, u64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +50,7 @@ impl Quad {
 
     fn cleared(mut self, graphs: &IndexMap<String, Graph>) -> Self {
         let clearings = &graphs[self.graph].clearings;
-        clearings[self.clearings..].iter().for_each(|&(band, batch)| self.take(band, Action::Clear, batch));
+        clearings[self.clearings..].iter().for_each(|&(band, action, batch)| self.take(band, action, batch));
         Self { clearings: clearings.len(), ..self }
     }
 }
@@ -113,10 +113,10 @@ impl Standings {
     pub fn replay(&mut self, chunk: &Chunk, band: Band, batch: u64) {
         let hasher = TripleHasher::new(self.key, chunk);
         for (action, named, triples) in chunk.changes() {
-            let is_needed = action == Action::Clear || self.has_whole_graphs;
+            let is_needed = action.empties() || self.has_whole_graphs;
             let mut graph = is_needed.then(|| self.graph(chunk, named));
-            if let (Action::Clear, Some(Some(graph))) = (action, graph) {
-                self.graphs[graph].clearings.push((band, batch));
+            if let (true, Some(Some(graph))) = (action.empties(), graph) {
+                self.graphs[graph].clearings.push((band, action, batch));
             }
             let is_whole = graph.flatten().is_some_and(|it| self.graphs[it].is_whole);
             for &triple in triples {

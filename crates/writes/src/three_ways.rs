@@ -91,9 +91,9 @@ impl ThreeWays {
             let (place, graph) = ((batch, self.rows), (action != Action::DeleteEverywhere).then_some(hash));
             let is_wholesale = matches!(action, Action::Clear | Action::DeleteEverywhere);
             // The rows of a reset are a release's.
-            let edit = (band == Band::Edit).then_some(action == Action::Add);
+            let edit = (band == Band::Edit && action != Action::End).then_some(action == Action::Add);
             let (change, mut is_met) = (Change { place, graph, edit, is_wholesale }, false);
-            if action == Action::Clear {
+            if action.empties() {
                 self.clears.entry(hash).or_default().push(change);
             }
             for &triple in triples.iter().filter(|_| band == Band::Edit) {
@@ -102,7 +102,7 @@ impl ThreeWays {
                     is_met = true;
                 }
             }
-            if (is_met || action == Action::Clear) && graph.is_some() {
+            if (is_met || action.empties()) && graph.is_some() {
                 self.graphs.entry(hash).or_insert_with(|| chunk.graph_iri(at).into_owned());
             }
         }

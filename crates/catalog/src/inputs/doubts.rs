@@ -103,8 +103,8 @@ impl Catalog {
                 GraphPatterns(ours.source.graphs_of_quads().chain(&ours.source.graph).cloned().collect());
             for (lost, theirs) in &fork.lost {
                 let changes_head = match &theirs.source.traces.transfer {
-                    Some(whole) => {
-                        let (graphs, all_named) = whole.dropped();
+                    Some(_) => {
+                        let (graphs, all_named) = theirs.source.traces.ended_graphs();
                         (all_named || !graphs.is_empty()) && (graph.0.is_empty() || theirs.may_reach(&graph))
                     }
                     None => {

@@ -14,8 +14,8 @@ const STAMP_BITS: u32 = 59;
 
 /// What a closure takes in, or gives up, at one time.
 ///
-/// Two kinds of row are stored only as the difference that they made: the clearing of a graph, and a deletion from every graph. So if anything is
-/// forgotten or loaded beneath such a deletion, its stamp must be forgotten too, and its chunks loaded again. The same holds for the next clearing of each graph
+/// Three kinds of row are stored only as the difference that they made: the clearing of a graph, its end, and a deletion from every graph. So if anything is
+/// forgotten or loaded beneath such an end or deletion, its stamp must be forgotten too, and its chunks loaded again. The same holds for the next clearing of each graph
 /// in each band, and for the first clearing by an edit after each release.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changeset {

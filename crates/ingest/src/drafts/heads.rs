@@ -39,7 +39,11 @@ fn sources_with(mut sources: Sources, changed: &[Record], count: impl Fn(&Batch)
 fn rewrites(edit: &Batch, graph: &str) -> bool {
     let is_put = edit.source.kind == BatchKind::Replace
         && edit.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH) == graph;
-    is_put || edit.source.traces.transfer.as_ref().is_some_and(|it| it.refilled.contains(&graph_hash(graph)))
+    let clears =
+        edit.source.traces.emptied.as_ref().is_some_and(|it| it.cleared.contains(&graph_hash(graph)));
+    is_put
+        || clears
+        || edit.source.traces.transfer.as_ref().is_some_and(|it| it.refilled.contains(&graph_hash(graph)))
 }
 
 /// A release gets other blank nodes with each id, and so another hash.

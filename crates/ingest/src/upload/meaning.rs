@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tessera_api::{BatchKind, Source, Transfer};
+use tessera_api::{BatchKind, EmptiedGraphs, Parent, Source};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::{Chunk, Piece, graph_hash};
@@ -18,6 +18,8 @@ use crate::{Body, InForceTest, NewBatch, Uploads};
 
 /// The rows of a repeat are compared as soon as they take this part of the node's memory.
 const MEMORY_DIVISOR: u64 = 32;
+/// Of more ended graphs than these, a record lists only those that matter to sources.
+const ENDED_GRAPHS_MAX: usize = 1024;
 
 /// What an upload is judged by, as it was at its beginning.
 #[derive(Default)]
@@ -198,22 +200,24 @@ impl Uploads {
         Ok(state.draft.is_none().then(|| catalog.inputs.replacements()))
     }
 
-    /// For the record of an update that sees only some graphs. If it drops all those, it ends only the sources that it has deleted from.
-    pub(super) async fn name_dropped_graphs(
-        &self,
-        source: &mut Source,
-        draft: Option<&str>,
-    ) -> Result<(), Error> {
-        let (Some(Transfer { dropped: Some((graphs, all @ true)), .. }), Some(reach)) =
-            (source.traces.transfer.as_deref_mut(), &source.traces.reach)
-        else {
-            return Ok(());
-        };
-        let sources = self.sources(&self.node.consensus.local(), draft).await?;
-        let reached =
-            sources.heads().filter(|it| reach.removes_from.iter().any(|graphs| graphs.covers(&it.graph)));
-        (*graphs, *all) = (reached.map(|it| graph_hash(&it.graph)).collect(), false);
-        Ok(())
+    /// For the record of a patch. A draft's list stays whole, since a release may come before it is published.
+    pub(super) async fn emptied_graphs(&self, state: &UploadState) -> Result<EmptiedGraphs, Error> {
+        let mut emptied = state.reached.emptied();
+        if emptied.ended.len() > ENDED_GRAPHS_MAX && state.draft.is_none() {
+            let sources = self.sources(&self.node.catalog().await?, None).await?;
+            emptied.ended.retain(|it| sources.was_released(*it));
+        }
+        Ok(emptied)
+    }
+
+    /// For the record of a `release`.
+    pub(super) async fn parent_of(&self, state: &UploadState, release: &Source) -> Result<Parent, Error> {
+        if let Some(difference) = release.difference() {
+            return Ok(Parent::Head(difference.base.clone()));
+        }
+        let sources = self.sources(&self.node.consensus.local(), state.draft.as_deref()).await?;
+        let head = sources.head(release.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH));
+        Ok(head.map_or(Parent::None, |it| Parent::Head(it.batch.clone())))
     }
 
     /// Hashes the `pieces` of a repeat, and says whether their rows are in force. They count as that unless it was asked.

@@ -271,11 +271,15 @@ impl Uploads {
                 masks: Vec::from_iter(state.remembered.lock().take()),
                 parts,
                 same_as,
+                emptied: None,
+                parent: None,
             },
             ..source
         };
-        if intent.sees_only_some_graphs {
-            self.name_dropped_graphs(&mut source, state.draft.as_deref()).boxed().await?;
+        if kind == BatchKind::Patch {
+            source.traces.emptied = Some(self.emptied_graphs(&state).boxed().await?.into());
+        } else if source.is_replacing_file(&id) {
+            source.traces.parent = Some(self.parent_of(&state, &source).boxed().await?.into());
         }
         let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
         let mut batch = Unsaved { id, state, upload, read_at: None, draft, update };

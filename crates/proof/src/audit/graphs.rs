@@ -241,7 +241,7 @@ fn removals(chunk: &Chunk) -> HashMap<Removal, u32> {
             Action::Add => {}
             Action::Delete => removals.extend(lines.map(|line| (Removal::Quad(graph, line), operation))),
             Action::DeleteEverywhere => removals.extend(lines.map(|line| (Removal::Triple(line), operation))),
-            Action::Clear => removals.extend([(Removal::Graph(graph), operation)]),
+            Action::Clear | Action::End => removals.extend([(Removal::Graph(graph), operation)]),
         }
     }
     removals

@@ -7,7 +7,7 @@ use oxrdf::NamedNode;
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{Expression, GraphPattern, GraphTarget};
 use spargebra::term::{GraphNamePattern, GroundQuadPattern, NamedNodePattern, QuadPattern, TriplePattern};
-use tessera_rdf::{Relabelling, Structures, UNNAMED_GRAPH, graph_hash, means_unnamed_graph, to_text};
+use tessera_rdf::{Relabelling, Structures, UNNAMED_GRAPH, graph_hash, means_unnamed_graph};
 
 use super::parse::UpdateStatement;
 use crate::error::Result;
@@ -35,26 +35,19 @@ pub(super) fn resolve_unnamed_graph(statement: &mut UpdateStatement) {
     }
 }
 
-/// The parser ends a `MOVE` by emptying its source. That would also take the triples that a later withdrawal brings back.
-pub(super) fn delete_only_what_is_moved(statement: &mut UpdateStatement) {
-    let [.., Operation::DeleteInsert { pattern, .. }, last] = &mut statement.operations[..] else { return };
-    let source = match last {
-        Operation::Drop { graph: GraphTarget::NamedNode(iri), .. } => iri.clone(),
-        _ => NamedNode::new_unchecked(UNNAMED_GRAPH),
-    };
-    let [subject, predicate, object] = ["s", "p", "o"].map(oxrdf::Variable::new_unchecked);
-    let moved = GroundQuadPattern {
-        subject: subject.into(),
-        predicate: predicate.into(),
-        object: object.into(),
-        graph_name: source.into(),
-    };
-    *last = Operation::DeleteInsert {
-        delete: vec![moved],
-        insert: Vec::new(),
-        using: None,
-        pattern: pattern.clone(),
-    };
+fn iri_of(graph: &GraphTarget) -> &str {
+    match graph {
+        GraphTarget::NamedNode(iri) if !means_unnamed_graph(iri.as_str()) => iri.as_str(),
+        _ => UNNAMED_GRAPH,
+    }
+}
+
+/// The IRI of the graph that a `COPY` or `MOVE` makes equal to another.
+pub(super) fn target_of(statement: &UpdateStatement) -> Option<&str> {
+    match &statement.operations[..] {
+        [Operation::Drop { graph, .. }, ..] if statement.copies => Some(iri_of(graph)),
+        _ => None,
+    }
 }
 
 /// If the target of a `COPY` or `MOVE` is one of the `graphs` with these hashes, has it delete and add only the rows that differ, and says so.
@@ -134,7 +127,7 @@ pub(super) fn nodes_to_keep(
     to_new_nodes: bool,
     memory_bytes: usize,
 ) -> Result<Option<Relabelling>> {
-    let [_, Operation::DeleteInsert { insert, .. }, Operation::DeleteInsert { delete, .. }] =
+    let [Operation::Drop { graph: target, .. }, _, Operation::Drop { graph: source, .. }] =
         &statement.operations[..]
     else {
         return Ok(None);
@@ -142,9 +135,8 @@ pub(super) fn nodes_to_keep(
     let triples_left = Cell::new(memory_bytes / Structures::TRIPLE_BYTES);
     let take_room =
         |triples| triples_left.get().checked_sub(triples).map(|left| triples_left.set(left)).is_some();
-    let [target, source] = [&insert[0].graph_name, &delete[0].graph_name].map(|graph| match graph {
-        GraphNamePattern::NamedNode(iri) if !means_unnamed_graph(iri.as_str()) => Some(to_text(iri)),
-        _ => None,
+    let [target, source] = [target, source].map(|it| {
+        Some(iri_of(it)).filter(|it| *it != UNNAMED_GRAPH).map(|it| format!("<{it}>").into_bytes())
     });
     let structures_of = |graphs: [&Option<Vec<u8>>; 2]| {
         let mut structures = Structures::default();

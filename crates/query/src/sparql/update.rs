@@ -6,12 +6,13 @@
 use std::collections::HashSet;
 use std::time::SystemTime;
 
+use hashbrown::HashMap;
 use oxrdf::{NamedNode, TermRef};
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
 use spargebra::term::{GraphName, GraphNamePattern, GroundQuad, GroundQuadPattern, TriplePattern};
 use tessera_api::BatchKind;
-use tessera_rdf::{Chunk, ChunkBuilder, Scope, UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Scope, UNNAMED_GRAPH, means_unnamed_graph};
 
 use super::algebra::Subtree;
 use super::budget::{Budget, Limits};
@@ -20,7 +21,7 @@ use super::dataset::Dataset;
 use super::new_nodes::Labeller;
 use super::parse::{UpdateStatement, parse_update};
 use super::transfer::{
-    change_only_what_differs, delete_only_what_is_moved, has_source, nodes_to_keep, resolve_unnamed_graph,
+    change_only_what_differs, has_source, nodes_to_keep, resolve_unnamed_graph, target_of,
 };
 use super::update_rows::BatchBuilder;
 use crate::error::Result;
@@ -57,10 +58,14 @@ pub struct Outline {
     pub reads: Option<Footprint>,
     /// Whether it may delete a triple from every graph that has it.
     pub deletes_everywhere: bool,
-    /// If so, and it adds nothing before: what decides which graphs those are.
+    /// If so, what decides which graphs those are, apart from its own rows.
     pub deleted: Option<Footprint>,
     /// Whether it may empty a graph.
     pub clears: bool,
+    /// The IRIs of the graphs that a `COPY` or `MOVE` makes equal to others.
+    pub targets: Vec<String>,
+    /// Whether it drops all named graphs.
+    pub ends_named: bool,
     /// Whether an `INSERT DATA` has a blank node.
     pub has_blank_data: bool,
     /// Whether it calls `RAND`, `UUID`, `STRUUID` or `BNODE`.
@@ -86,6 +91,10 @@ pub struct Step {
     pub moves_to_new_nodes: bool,
     /// The hashes of the graphs that belong to sources. A `COPY` or `MOVE` to one changes only the rows that differ.
     pub source_graphs: Vec<u64>,
+    /// The IRIs that it ends with all named graphs, even if they hold nothing.
+    pub source_iris: Vec<String>,
+    /// Whether the caller names the graphs of the closure for each deletion from every graph. Those that the step itself has added to are then named for it.
+    pub names_graphs: bool,
     /// What `NOW()` gives.
     pub now: SystemTime,
     /// What the earlier steps have made.
@@ -118,16 +127,10 @@ impl Update<'_> {
             [Operation::DeleteInsert { pattern, .. }] if steps == 1 => Footprint::of(pattern),
             _ => Footprint::everything(),
         });
-        let last_deletion =
-            operations.iter().rposition(|it| !self.deletes_only_unnamed && !without_graph(it).is_empty());
-        let deletes_everywhere = last_deletion.is_some();
-        let adds = |operation: &&Operation| match operation {
-            Operation::DeleteInsert { insert, .. } => !insert.is_empty(),
-            other => matches!(other, Operation::InsertData { .. }),
-        };
-        let deleted = last_deletion.filter(|&last| !operations[..last].iter().any(adds));
-        let deleted =
-            deleted.map(|_| Footprint::of_templates(operations.iter().flat_map(|it| without_graph(it))));
+        let deletes_everywhere =
+            !self.deletes_only_unnamed && operations.iter().any(|it| !without_graph(it).is_empty());
+        let deleted = deletes_everywhere
+            .then(|| Footprint::of_templates(operations.iter().flat_map(|it| without_graph(it))));
         let clears =
             operations.iter().any(|it| matches!(it, Operation::Clear { .. } | Operation::Drop { .. }));
         let has_chance = operations.iter().any(
@@ -147,6 +150,8 @@ impl Update<'_> {
             deletes_everywhere,
             deleted,
             clears,
+            targets: statements.iter().filter_map(target_of).map(str::to_owned).collect(),
+            ends_named: operations.iter().copied().any(ends_named),
             has_blank_data,
             has_chance,
             steps,
@@ -175,13 +180,24 @@ impl Update<'_> {
             deletes_only_unnamed: self.deletes_only_unnamed,
             labeller: Labeller::new(setting, self.text),
             kept: None,
+            added_to: HashMap::new(),
             chunk: ChunkBuilder::default(),
             take,
         };
         let mut its_step = 0;
-        for (position, mut statement) in self.parse()?.into_iter().enumerate() {
+        let is_own = |(position, statement): (usize, UpdateStatement)| {
             its_step += usize::from(position > 0 && reads(&statement));
-            if its_step != step || statement.copies && !has_source(&statement, closure)? {
+            (its_step == step).then_some(statement)
+        };
+        let statements = Vec::from_iter(self.parse()?.into_iter().enumerate().filter_map(is_own));
+        // Only the first statement of a step reads, so the text has all that is deleted after an addition.
+        for operation in
+            statements.iter().skip(1).flat_map(|it| &it.operations).filter(|_| setting.names_graphs)
+        {
+            batch.expect_deletion(operation);
+        }
+        for mut statement in statements {
+            if statement.copies && !has_source(&statement, closure)? {
                 continue;
             }
             let given = match statement.copies {
@@ -198,7 +214,14 @@ impl Update<'_> {
                 batch.kept =
                     nodes_to_keep(&statement, closure, setting.moves_to_new_nodes, limits.memory_bytes / 2)?;
             }
-            for operation in statement.operations {
+            let mut operations = statement.operations.into_iter().peekable();
+            // The target of a `COPY` or `MOVE` is only edited.
+            if let Some(Operation::Drop { graph, .. }) =
+                operations.next_if(|it| statement.copies && matches!(it, Operation::Drop { .. }))
+            {
+                batch.empty(Action::Clear, &graph)?;
+            }
+            for operation in operations {
                 batch.apply(operation, self.view, given.as_ref(), statement.base_iri.clone())?;
             }
         }
@@ -214,7 +237,6 @@ impl Update<'_> {
         let (mut statements, mut labels) = (parse_update(self.text, self.base_iri)?, HashSet::new());
         for statement in statements.iter_mut().filter(|statement| statement.copies) {
             resolve_unnamed_graph(statement);
-            delete_only_what_is_moved(statement);
         }
         for operation in statements.iter().flat_map(|statement| &statement.operations) {
             match operation {
@@ -270,11 +292,10 @@ fn without_graph(operation: &Operation) -> Vec<(TriplePattern, Option<&GraphPatt
     }
 }
 
+fn ends_named(operation: &Operation) -> bool {
+    matches!(operation, Operation::Clear { graph, .. } | Operation::Drop { graph, .. } if matches!(graph, GraphTarget::AllGraphs | GraphTarget::NamedGraphs))
+}
+
 fn reads(statement: &UpdateStatement) -> bool {
-    statement.operations.iter().any(|operation| match operation {
-        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => {
-            matches!(graph, GraphTarget::AllGraphs | GraphTarget::NamedGraphs)
-        }
-        other => matches!(other, Operation::DeleteInsert { .. }),
-    })
+    statement.operations.iter().any(|it| ends_named(it) || matches!(it, Operation::DeleteInsert { .. }))
 }

@@ -1,13 +1,16 @@
 //! Turns the operations of an update into rows, in the order in which they take effect.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use hashbrown::HashMap;
 use oxrdf::Term;
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphTarget, QueryDataset};
-use spargebra::term::{GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern};
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, check_terms, to_text};
+use spargebra::term::{
+    GraphName, GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern,
+};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, check_terms, named_graph, to_text};
 
 use super::Step;
 use super::budget::Budget;
@@ -51,11 +54,22 @@ pub(super) struct BatchBuilder<'a> {
     pub labeller: Labeller<'a>,
     /// During a `MOVE`, the nodes of its target that are added in the place of its source's.
     pub kept: Option<Relabelling>,
+    /// For each triple that the step will delete from every graph, the graphs to which it has added that so far.
+    pub added_to: HashMap<[Vec<u8>; 3], BTreeSet<Option<Vec<u8>>>>,
     pub chunk: ChunkBuilder,
     pub take: &'a mut dyn FnMut(Chunk) -> Result<()>,
 }
 
 impl BatchBuilder<'_> {
+    /// For an `operation` that is yet to be applied.
+    pub fn expect_deletion(&mut self, operation: &Operation) {
+        let Operation::DeleteData { data } = operation else { return };
+        for quad in data.iter().filter(|it| it.graph_name == GraphName::DefaultGraph) {
+            let object = to_text(&Term::from(quad.object.clone()));
+            self.added_to.entry([to_text(&quad.subject), to_text(&quad.predicate), object]).or_default();
+        }
+    }
+
     pub fn apply(
         &mut self,
         operation: Operation,
@@ -87,7 +101,7 @@ impl BatchBuilder<'_> {
                 let query = spargebra::Query::Select { dataset: using, pattern: *pattern, base_iri };
                 self.modify(&delete, (&insert, deciding.as_ref()), &query, view, dataset)
             }
-            Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => self.clear(graph),
+            Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => self.empty(Action::End, &graph),
             // A graph exists for as long as it holds something.
             Operation::Create { .. } => Ok(()),
             Operation::Load { .. } => unreachable!("it was refused"),
@@ -247,26 +261,50 @@ impl BatchBuilder<'_> {
             let is_everywhere = action == Action::Delete && graph.is_none() && !self.deletes_only_unnamed;
             let action = if is_everywhere { Action::DeleteEverywhere } else { action };
             chunk.push(action, graph.as_deref(), [subject, predicate, object]);
+            match (action, self.added_to.get_mut(&terms)) {
+                (Action::Add, Some(graphs)) => {
+                    _ = graphs.insert(graph.filter(|it| named_graph(it).is_some()))
+                }
+                (Action::DeleteEverywhere, Some(graphs)) => {
+                    for graph in take(graphs) {
+                        chunk.push(Action::Delete, graph.as_deref(), [subject, predicate, object]);
+                    }
+                }
+                _ => {}
+            }
         }
         Ok(nodes.into_values().collect())
     }
 
-    fn clear(&mut self, target: GraphTarget) -> Result<()> {
-        match &target {
-            GraphTarget::NamedNode(iri) => self.chunk.clear(Some(&to_text(iri))),
+    /// Writes a row with this `action` for each graph of the `target`.
+    pub fn empty(&mut self, action: Action, target: &GraphTarget) -> Result<()> {
+        match target {
+            GraphTarget::NamedNode(iri) => self.empty_graph(action, Some(&to_text(iri))),
             // The unnamed graph may be outside the dataset.
             GraphTarget::AllGraphs if !self.setting.has_all_graphs && !self.closure.holds_any_in(None)? => {}
-            GraphTarget::DefaultGraph | GraphTarget::AllGraphs => self.chunk.clear(None),
+            GraphTarget::DefaultGraph | GraphTarget::AllGraphs => self.empty_graph(action, None),
             GraphTarget::NamedGraphs => {}
         }
         if matches!(target, GraphTarget::AllGraphs | GraphTarget::NamedGraphs) {
+            let mut empty =
+                BTreeSet::from_iter(self.setting.source_iris.iter().map(|it| format!("<{it}>").into_bytes()));
             for graphs in self.closure.named_graphs()?.chunks(1 << 10) {
                 let names = self.closure.names(View::Asserted, graphs.to_vec())?;
-                graphs.iter().for_each(|&graph| self.chunk.clear(Some(names.one(graph))));
+                for name in graphs.iter().map(|&graph| names.one(graph)) {
+                    empty.remove(name);
+                    self.empty_graph(action, Some(name));
+                }
                 self.flush_if_full()?;
             }
+            empty.iter().for_each(|name| self.empty_graph(action, Some(name)));
         }
         Ok(())
+    }
+
+    fn empty_graph(&mut self, action: Action, graph: Option<&[u8]>) {
+        let graph = graph.and_then(named_graph);
+        self.chunk.empty(action, graph);
+        self.added_to.values_mut().for_each(|graphs| graphs.retain(|it| it.as_deref() != graph));
     }
 
     fn flush_if_full(&mut self) -> Result<()> {

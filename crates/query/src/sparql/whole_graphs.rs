@@ -48,35 +48,10 @@ pub(super) fn transfer_of(update: Update, statements: &[UpdateStatement]) -> Opt
         may_empty_more |= emptied.len().max(refilled.len()) > Transfer::GRAPHS_MAX;
         refilled.truncate(Transfer::GRAPHS_MAX);
     }
-    let (mut dropped, drops_named) = dropped_by(statements);
-    dropped.retain(|graph| !refilled.contains(graph));
     let [copied, emptied, refilled] =
         [copied, emptied, refilled].map(|it| it.into_iter().take(Transfer::GRAPHS_MAX).collect());
     let transfer = Transfer { copied, emptied, refilled, empties_named, may_empty_more, dropped: None };
-    (transfer != Transfer::default())
-        .then(|| Box::new(Transfer { dropped: Some((dropped, drops_named)), ..transfer }))
-}
-
-/// See [`Transfer::dropped`]. The target of a `COPY` or `MOVE` is only edited, and so is a graph that a `DELETE` empties.
-fn dropped_by(statements: &[UpdateStatement]) -> (Vec<u64>, bool) {
-    let (mut graphs, mut named, unnamed) = (IndexSet::new(), false, graph_hash(UNNAMED_GRAPH));
-    for statement in statements {
-        match (statement.copies, statement.operations.last()) {
-            (true, Some(Operation::DeleteInsert { delete, .. })) => {
-                graphs.extend(delete.iter().filter_map(|quad| hash_of(&quad.graph_name)));
-            }
-            (false, Some(Operation::Clear { graph, .. } | Operation::Drop { graph, .. })) => {
-                named |= matches!(graph, GraphTarget::AllGraphs | GraphTarget::NamedGraphs);
-                graphs.extend(match graph {
-                    GraphTarget::NamedNode(iri) => Some(graph_hash(iri.as_str())),
-                    GraphTarget::DefaultGraph | GraphTarget::AllGraphs => Some(unnamed),
-                    GraphTarget::NamedGraphs => None,
-                });
-            }
-            _ => {}
-        }
-    }
-    (graphs.into_iter().collect(), named)
+    (transfer != Transfer::default()).then(|| Box::new(transfer))
 }
 
 /// Whether it deletes triples of whichever subjects match, and puts nothing in their place.

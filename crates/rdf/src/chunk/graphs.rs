@@ -17,8 +17,8 @@ impl Chunk {
         }
         let mut part = ChunkBuilder::default();
         for (action, graph, triples) in self.changes().filter(|(action, graph, _)| stays(*action, *graph)) {
-            if action == Action::Clear {
-                part.clear(self.graph(graph));
+            if action.empties() {
+                part.empty(action, self.graph(graph));
             }
             for triple in triples {
                 part.push(action, self.graph(graph), triple.map(|at| self.terms.get(at as usize)));

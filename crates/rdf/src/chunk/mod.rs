@@ -112,6 +112,7 @@ fn read_operations(columns: &[u8]) -> Result<Vec<Operation>, Corrupt> {
             1 => Action::Delete,
             2 if triples == 0 => Action::Clear,
             3 if graph == 0 => Action::DeleteEverywhere,
+            4 if triples == 0 => Action::End,
             _ => return Err(Corrupt("an operation makes no sense")),
         };
         Ok(Operation { action, graph: graph.checked_sub(1), triples })

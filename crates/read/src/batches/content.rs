@@ -48,7 +48,7 @@ fn write_rows(chunk: &Chunk, out: &mut impl Write) -> io::Result<()> {
             Action::Add => (b"A", b".\n"),
             Action::Delete => (b"D", b".\n"),
             Action::DeleteEverywhere => (b"D", b". # from every graph\n"),
-            Action::Clear => {
+            Action::Clear | Action::End => {
                 out.write_all(&[b"# clears ", graph.unwrap_or(b"the unnamed graph"), b"\n"].concat())?;
                 continue;
             }

@@ -108,7 +108,7 @@ impl Batches {
                         {
                             match action {
                                 Action::Add => added += triples.len() as u64,
-                                Action::Clear => (added, is_cleared) = (0, true),
+                                Action::Clear | Action::End => (added, is_cleared) = (0, true),
                                 Action::Delete | Action::DeleteEverywhere => {}
                             }
                         }
@@ -208,7 +208,7 @@ impl Held {
                     self.beyond.get_or_insert_with(|| batch.clone());
                 }
                 Action::Add => self.triples.extend(hashes.map(|it| (it, batch.clone()))),
-                Action::Clear => {
+                Action::Clear | Action::End => {
                     self.triples.clear();
                     self.beyond = None;
                 }

@@ -53,6 +53,7 @@ impl Headers {
             if let Some(header) = self.0.get_mut(&graph).filter(|_| !is_replacement) {
                 match action {
                     Action::Clear => header.clear(band),
+                    Action::End => header.clear(Band::Reset),
                     Action::Add if header.part == Part::Import => header.part = Part::Own,
                     _ => {}
                 }

@@ -228,12 +228,15 @@ impl Batch {
         let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
         let transfer = traces.transfer.as_deref();
         let transfer = transfer.map_or(0, |it| {
-            let lists = [&it.copied[..], &it.emptied, &it.refilled, it.dropped().0];
+            let lists = [&it.copied[..], &it.emptied, &it.refilled];
             size_of_val(it) + lists.map(size_of_val).iter().sum::<usize>()
         });
         size_of::<Self>()
             + texts_bytes(texts)
             + transfer
+            + size_of_val(traces.ended_graphs().0)
+            + traces.emptied.as_ref().map_or(0, |it| size_of_val(&**it) + size_of_val(&*it.cleared))
+            + traces.parent.as_ref().map_or(0, |it| STRING_BYTES + it.id().map_or(0, str::len))
             + size_of_val(&*traces.ages)
             + size_of_val(&*traces.parts)
             + traces.same_as.as_ref().map_or(0, |it| it.len())

@@ -9,30 +9,54 @@ use tessera_store::{Cause, Change, Entry, Id, Quad, QuadWriter, Stamp};
 use super::net::Clearings;
 use crate::execution::Changeset;
 
-const BANDS: [Band; 3] = [Band::Edit, Band::Release, Band::Reset];
+/// What a row that empties a graph can do. An end does the same in any band.
+const KINDS: [(Band, Action); 4] = [
+    (Band::Edit, Action::Clear),
+    (Band::Release, Action::Clear),
+    (Band::Reset, Action::Clear),
+    (Band::Reset, Action::End),
+];
+const ENDS: usize = 3;
 
 /// A graph that is cleared, the stamp of that, and its place in the changeset.
 type Clearing = (Id, u64, u64);
 
-/// The clearings of each of the [`BANDS`], in order. Most leave a masked triple as it is, and are then not looked at.
-pub(super) struct BandedClearings([Vec<Clearing>; 3]);
+/// The clearings of each of the [`KINDS`], in order. Most leave a masked triple as it is, and are then not looked at.
+pub(super) struct BandedClearings([Vec<Clearing>; 4]);
 
 impl BandedClearings {
     pub fn of(changeset: &Changeset, clearings: &Clearings) -> Self {
-        let mut lists = <[Vec<_>; 3]>::default();
-        for (&graph, places) in clearings {
-            for (chunks, &place) in places.iter().map(|place| (changeset.chunks_at(*place), place)) {
-                lists[chunks.band as usize].push((graph, chunks.stamp, place));
+        let mut lists = <[Vec<_>; 4]>::default();
+        for (&graph, own) in clearings {
+            for (chunks, it) in own.iter().map(|it| (changeset.chunks_at(it.place), it)) {
+                lists[if it.is_end { ENDS } else { chunks.band as usize }].push((
+                    graph,
+                    chunks.stamp,
+                    it.place,
+                ));
             }
         }
         Self(lists)
     }
 
     #[inline]
-    pub fn of_graph(&self, graph: Id) -> [&[Clearing]; 3] {
+    pub fn of_graph(&self, graph: Id) -> [&[Clearing]; 4] {
         self.0
             .each_ref()
             .map(|all| &all[all.partition_point(|it| it.0 < graph)..all.partition_point(|it| it.0 <= graph)])
+    }
+}
+
+/// A `standing` after those of a batch's `own` clearings and ends that come before a `place`, which are used up.
+#[inline]
+fn emptied(standing: Standing, band: Band, own: &mut [&[Clearing]; 2], place: u64) -> Standing {
+    let has_any = |all: &mut &[Clearing]| {
+        all.split_off(..all.partition_point(|it| it.2 < place)).is_some_and(|it| !it.is_empty())
+    };
+    match own.each_mut().map(has_any) {
+        [_, true] => standing.after(band, Action::End),
+        [true, _] => standing.after(band, Action::Clear),
+        _ => standing,
     }
 }
 
@@ -86,42 +110,46 @@ impl History {
     /// Works out `new`, given the `clearings` of the graph. If it `is_first`, a deletion from every graph leaves a stamp even if it
     /// does nothing, so that its sender can be told what still follows.
     #[inline]
-    pub fn replay(&mut self, changeset: &Changeset, mut clearings: [&[Clearing]; 3], is_first: bool) {
+    pub fn replay(&mut self, changeset: &Changeset, mut clearings: [&[Clearing]; 4], is_first: bool) {
         let Self { old, new, changes } = self;
         let mut kept = old.iter().copied().filter(|stamp| !changeset.forgets(stamp.sequence())).peekable();
         let changes = changes.iter().filter(|stamp| stamp.change() != Change::Forgotten);
         let mut changes = changes.map(|&stamp| (changeset.chunks_at(stamp.time()), stamp)).peekable();
         let mut standing = Standing::default();
         loop {
-            let mattering = BANDS.into_iter().filter(|&band| standing.after(band, Action::Clear) != standing);
-            let next = mattering.filter_map(|band| Some((clearings[band as usize].first()?.1, band)));
+            let mattering = KINDS.into_iter().zip(clearings);
+            let mattering = mattering.filter(|&((band, action), _)| standing.after(band, action) != standing);
+            let next =
+                mattering.filter_map(|(_, all)| all.first()).map(|it| (it.1, changeset.chunks_at(it.2).band));
             let next = next.chain(changes.peek().map(|(chunks, _)| (chunks.stamp, chunks.band)));
             let next = next.chain(kept.peek().map(|&stamp| (stamp.sequence(), row_of(stamp).0)));
             let Some((sequence, band)) = next.min() else { return };
             let passed = clearings
                 .each_mut()
-                .map(|all| all.split_off(..all.partition_point(|it| it.1 <= sequence)).unwrap_or_default())
-                [band as usize];
-            let mut own = &passed[passed.partition_point(|it| it.1 < sequence)..];
-            let (before, is_cleared, mut is_named, mut is_tried) = (standing, !own.is_empty(), false, false);
+                .map(|all| all.split_off(..all.partition_point(|it| it.1 <= sequence)).unwrap_or_default());
+            let mut own = [passed[band as usize], passed[ENDS]]
+                .map(|all| &all[all.partition_point(|it| it.1 < sequence)..]);
+            let (before, is_ended, mut is_named, mut is_tried) = (standing, !own[1].is_empty(), false, false);
+            let is_cleared = is_ended || !own[0].is_empty();
             if let Some(stamp) = kept.next_if(|stamp| stamp.sequence() == sequence) {
                 (standing, is_named) = (standing.after(band, row_of(stamp).1), true);
             }
             while let Some((_, change)) = changes.next_if(|it| it.0.stamp == sequence) {
-                if let Some([_, ..]) = own.split_off(..own.partition_point(|it| it.2 < change.time())) {
-                    standing = standing.after(band, Action::Clear);
-                }
-                standing = standing.after(band, action_of(change));
+                standing = emptied(standing, band, &mut own, change.time()).after(band, action_of(change));
                 is_named |= change.change() != Change::DeletedEverywhere;
                 is_tried |= change.change() == Change::DeletedEverywhere;
             }
-            if !own.is_empty() {
-                standing = standing.after(band, Action::Clear);
-            }
+            standing = emptied(standing, band, &mut own, u64::MAX);
             // A clearing by an edit leaves alone what is not asserted, so a later one may rely on no earlier one for a mask.
             let masks = band == Band::Edit && !standing.is_asserted();
-            if (is_named && (!is_cleared || masks)) || standing != before {
-                new.push(stamp_of(sequence, band, standing));
+            // An edit that follows an end is this batch's own, even if an earlier one said the same.
+            let is_edited_anew = is_ended && standing.edit.is_some();
+            if (is_named && (!is_cleared || masks)) || standing != before || is_edited_anew {
+                new.push(stamp_of(
+                    sequence,
+                    if is_ended && !is_edited_anew { Band::Reset } else { band },
+                    standing,
+                ));
             } else if is_first && is_tried {
                 // To repeat what the source has said changes nothing.
                 new.push(stamp_of(sequence, Band::Release, standing));

@@ -11,7 +11,7 @@ pub(super) const MOVED: Channel<Changes> = Channel::new("moved quads");
 /// The representatives of the terms in the changes, as [`Id::ALIAS_OF`] entries.
 pub(crate) const ALIASES: Channel<Vec<Entry>> = Channel::new("aliases");
 /// Graphs that are cleared, and when.
-pub(super) const CLEARINGS: Channel<Vec<(Id, u64)>> = Channel::new("cleared graphs");
+pub(super) const CLEARINGS: Channel<Vec<(Id, super::net::Clearing)>> = Channel::new("cleared graphs");
 
 /// Additions to graphs and deletions from them, as [`Quad::pack`](tessera_store::Quad::pack) writes them.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -13,8 +13,19 @@ use super::{
 };
 use crate::execution::Changeset;
 
-/// The places in the changeset at which each graph is cleared, in order.
-pub(super) type Clearings = BTreeMap<Id, Vec<u64>>;
+/// A row that empties a graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub(super) struct Clearing {
+    /// In the changeset.
+    pub place: u64,
+    /// Whether it is an [`Action::End`].
+    pub is_end: bool,
+}
+
+impl crate::dataflow::Item for Clearing {}
+
+/// Those of each graph, in order.
+pub(super) type Clearings = BTreeMap<Id, Vec<Clearing>>;
 
 /// What a changeset comes to in one partition. Triples are by subject, and in the terms in which they were written.
 #[derive(Debug)]
@@ -112,7 +123,10 @@ pub(super) fn net(
 
 #[inline]
 fn is_after_clearings(change: Quad, clearings: &Clearings) -> bool {
-    clearings.get(&change.graph).and_then(|places| places.last()).is_none_or(|&at| at <= change.stamp.time())
+    clearings
+        .get(&change.graph)
+        .and_then(|places| places.last())
+        .is_none_or(|it| it.place <= change.stamp.time())
 }
 
 fn is_held(stamps: &[Stamp]) -> bool {

@@ -9,6 +9,7 @@ use super::{
     Pending, Received,
     alike::AlikeOutbox,
     messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
+    net::Clearing,
     short::{Abbreviations, ShortQuad},
 };
 use crate::{
@@ -24,7 +25,7 @@ pub(crate) struct ChangeOutbox<'a> {
     alike: AlikeOutbox,
     /// A partition needs the representatives of the terms that it is sent, to pass the new triples on.
     aliases: Outbox<Entry>,
-    clearings: Vec<(Id, u64)>,
+    clearings: Vec<(Id, Clearing)>,
 }
 
 impl<'a> ChangeOutbox<'a> {
@@ -48,8 +49,8 @@ impl<'a> ChangeOutbox<'a> {
                 Action::Delete => (graph, Change::Deleted),
                 // With the least id it sorts before the triple's changes to any other graph.
                 Action::DeleteEverywhere => (Id::MIN, Change::DeletedEverywhere),
-                Action::Clear => {
-                    self.clearings.push((graph, time));
+                Action::Clear | Action::End => {
+                    self.clearings.push((graph, Clearing { place: time, is_end: action == Action::End }));
                     continue;
                 }
             };

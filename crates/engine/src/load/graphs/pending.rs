@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tessera_store::{Entry, Id, Partition, QuadRun, Reader, Segment, SortedRun, SortedRunWriter, Span};
 
-use super::net::Clearings;
+use super::net::{Clearing, Clearings};
 use crate::state::Store;
 
 /// What the earlier portions have left in one partition.
@@ -16,16 +16,21 @@ pub(crate) struct Pending {
     pub(super) changes: Vec<QuadRun>,
     /// As [`take_aliases`](super::take_aliases) gives them.
     pub aliases: Partition,
-    pub(super) clearings: Vec<(Id, u64)>,
+    pub(super) clearings: Vec<(Id, Clearing)>,
 }
 
 /// Clearings are noted as entries, which come before those of aliases.
-fn entry_of(graph: Id, time: u64) -> Entry {
-    Entry::new(Id::from_bits(time >> u32::BITS), Id::from_bits((time as u32).into()), graph)
+fn entry_of(graph: Id, Clearing { place, is_end }: Clearing) -> Entry {
+    let low = u64::from(place as u32) | u64::from(is_end) << u32::BITS;
+    Entry::new(Id::from_bits(place >> u32::BITS), Id::from_bits(low), graph)
 }
 
-fn clearing_of(entry: Entry) -> (Id, u64) {
-    (entry.value(), entry.predicate().bits() << u32::BITS | entry.key().bits())
+fn clearing_of(entry: Entry) -> (Id, Clearing) {
+    let (high, low) = (entry.predicate().bits(), entry.key().bits());
+    (
+        entry.value(),
+        Clearing { place: high << u32::BITS | u64::from(low as u32), is_end: low >> u32::BITS != 0 },
+    )
 }
 
 impl Pending {
