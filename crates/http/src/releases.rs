@@ -50,12 +50,29 @@ impl Target {
         ))
     }
 
-    /// Refuses a replacement that would leave under a tenth of the graph.
+    /// What its graph holds, and these `others`. If that is no more than `few`, it may give a bound.
+    async fn size_with(&self, others: &[String], few: u64) -> Result<u64, Error> {
+        let (catalog, knows) =
+            (self.uploads.node.catalog().await?, |source: &Source| self.caller.knows(source));
+        let others = others.iter().map(|it| Some(it.clone()).filter(|it| it != UNNAMED_GRAPH));
+        let mut size = 0;
+        for graph in Vec::from_iter(others.chain([self.graph.clone()])) {
+            size += self
+                .reads
+                .batches
+                .size(&Self { graph, ..self.clone() }.prospect(&catalog, &knows), few)
+                .await?;
+        }
+        Ok(size)
+    }
+
+    /// Refuses a replacement that would leave under a tenth of what it replaces.
     pub fn size_test(self) -> SizeTest {
-        let test = move |left: u64| async move {
-            let (catalog, knows) =
-                (self.uploads.node.catalog().await?, |source: &Source| self.caller.knows(source));
-            let held = self.reads.batches.size(&self.prospect(&catalog, &knows), 10 * left).await?;
+        let test = move |left: u64, others: Vec<String>| async move {
+            let mut held = self.size_with(&others, 10 * left).await?;
+            if !leaves_a_tenth(left, held) && !others.is_empty() {
+                held = self.size_with(&others, 0).await?;
+            }
             if leaves_a_tenth(left, held) {
                 return Ok(());
             }
@@ -64,7 +81,7 @@ impl Target {
                  If it is meant, pass --force, or over HTTP `tenth=false`"
             )))
         };
-        Box::new(move |left| test(left).boxed())
+        Box::new(move |left, others| test(left, others).boxed())
     }
 
     /// What must be so for a `part` of a `release` to be saved, `with` some of its imports that are held.

@@ -13,10 +13,10 @@ use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, GraphPatterns};
 use tessera_catalog::{Catalog, Position};
-use tessera_ingest::{Condition, NewBatch};
+use tessera_ingest::Condition;
 use tessera_node::{Error, Node};
 use tessera_query::{Exported, Syntax};
-use tessera_rdf::{Format, UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_rdf::{Format, UNNAMED_GRAPH, graph_hash, means_unnamed_graph};
 use tessera_read::{Reads, negotiate};
 
 use crate::body::{check_length, in_turn, while_wanted};
@@ -117,9 +117,14 @@ async fn change(
         has_quads && head.method == Method::POST && target.graph.is_none() && target.default.is_none();
     let graph = if is_dataset { None } else { graph_named(target.graph, target.default)? };
     let write = WriteRequest::new(&head, InDraft::of(&head), target.wait.unwrap_or(true)).await?;
-    let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
+    let is_correction = head.method == Method::PUT && is_correction(&write, graph.as_deref()).await?;
+    // A graph that must be empty has no rows to compare.
+    let only_adds =
+        head.method == Method::POST || (is_correction && head.headers.contains_key(IF_NONE_MATCH));
+    let kind = if only_adds { BatchKind::Add } else { BatchKind::Replace };
     let mut new = write.batch(kind, graph.clone());
     new.has_one_graph = !is_dataset;
+    new.intent.is_put = head.method == Method::PUT && !is_correction;
     let is_readable = write.caller.readable.has(graph.as_deref());
     match header(&head, IF_NONE_MATCH) {
         "" => {}
@@ -134,7 +139,11 @@ async fn change(
         _ => return Err(Problem::bad_request("a write takes either If-Match, or If-None-Match: *")),
     }
     let (_, batch) = match head.method {
-        Method::PUT if is_correction(&write, &new, &head).await? => {
+        Method::PUT if is_correction && !only_adds => {
+            write.caller.writable.check(graph.as_deref())?;
+            if !is_readable {
+                return Err(crate::update::cannot_compare(graph.as_deref().unwrap_or(UNNAMED_GRAPH)).into());
+            }
             check_length(head.version, &head.headers)?;
             let ((body, _until_answered), (format, compression)) =
                 (while_wanted(body), encoding(&head.headers)?);
@@ -166,17 +175,13 @@ async fn change(
 }
 
 /// Whether a `PUT` is to be saved as the rows that differ, since its graph is a source's. For a retry, its first try has decided.
-async fn is_correction(write: &WriteRequest, new: &NewBatch, head: &Parts) -> Result<bool, Error> {
+async fn is_correction(write: &WriteRequest, graph: Option<&str>) -> Result<bool, Error> {
     let (catalog, draft) = (write.uploads.node.catalog_with_batch(&write.id).await?, write.draft.name());
     if let Some(first) = catalog.batch_seen_from(draft, &write.id) {
-        return Ok(first.source.kind == BatchKind::Patch);
+        return Ok(first.source.kind != BatchKind::Replace);
     }
-    let graph = new.graph.as_deref();
-    let can_compare = write.caller.datasets.is_none()
-        && write.dataset.is_none()
-        && !head.headers.contains_key(IF_NONE_MATCH);
-    Ok(can_compare
-        && write.uploads.sources(&catalog, draft).await?.head(graph.unwrap_or(UNNAMED_GRAPH)).is_some())
+    let sources = write.uploads.sources(&catalog, draft).await?;
+    Ok(sources.has_corrections(graph_hash(graph.unwrap_or(UNNAMED_GRAPH))))
 }
 
 /// Whether `graph` may have held anything just before `batch`.

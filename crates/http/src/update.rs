@@ -77,7 +77,7 @@ struct Update<'a> {
     failed_graphs: Option<tessera_api::GraphPatterns>,
     /// Whether its deletions from every graph are to name the graphs.
     names_graphs: bool,
-    /// If it stands for a `PUT`, and so deletes all of a graph: what that is to hold.
+    /// If it stands for a `PUT`, and so deletes all of a graph: what that is to hold. It then reads the closure of all graphs.
     content: Option<Arc<Content>>,
 }
 
@@ -265,7 +265,13 @@ impl Update<'_> {
             .chunks(reader.clone())
             .await?;
         if let Some(content) = self.content.clone() {
-            changes = Box::new(content.edits(fastrand::u64(..), changes));
+            let too_many = |_| {
+                Error::bad_input(
+                    "nothing was saved: the graph has more blank nodes than this node can compare. Send only the changes",
+                )
+            };
+            let bytes_max = self.node.config.memory().uploads as usize / 2;
+            changes = Box::new(content.edits((fastrand::u64(..), bytes_max), changes, too_many));
         }
         // A deletion reaches the protected graphs outside the dataset that it has read, too.
         let whole = || self.reads.versions.open_in(&self.node.consensus.local(), Some(reader.name.version));
@@ -367,11 +373,16 @@ impl Update<'_> {
             wait_for_earlier(self.node, reservation.as_ref().map(OpenJob::id)).await;
             let catalog = self.node.catalog().await?;
             catalog.check_unchanged(self.write.if_match)?;
-            let reader = Arc::new(self.reads.versions.open_dataset_in(
-                &catalog,
-                tessera_read::find_version(&catalog, None)?.version,
-                self.write.dataset.as_deref().filter(|_| self.failed_graphs.is_none()),
-            )?);
+            let reader = Arc::new(
+                self.reads.versions.open_dataset_in(
+                    &catalog,
+                    tessera_read::find_version(&catalog, None)?.version,
+                    self.write
+                        .dataset
+                        .as_deref()
+                        .filter(|_| self.failed_graphs.is_none() && self.content.is_none()),
+                )?,
+            );
             if !self.reads.queries.may_have_changed(&catalog, &reader.name, read).await {
                 let mut new = self.batch();
                 new.request = Some(self.request.digest(self.write.dataset.as_deref()));

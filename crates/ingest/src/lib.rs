@@ -129,7 +129,7 @@ pub struct NewBatch {
     pub transfer: Option<Box<tessera_api::Transfer>>,
     /// For its record.
     pub numbers_by_graph: bool,
-    /// Given the number of its triples, refuses it if those are too few.
+    /// Given the number of its triples, and the IRIs of its graphs if it is the first release of a source of quads, refuses it if those are too few.
     pub size_test: Option<SizeTest>,
     /// Given its record and its chunks, refuses a release that loses too much, or else gives how many rows come and go. A source's patch needs one.
     pub loss_test: Option<LossTest>,
@@ -156,6 +156,8 @@ pub struct Intent {
     pub reason: Option<String>,
     /// It is not said to be an edit, so it is refused if it only adds, and has a row for a source's graph.
     pub is_plain: bool,
+    /// It is a `PUT` that replaces all of a graph, since that has no source.
+    pub is_put: bool,
     /// It is a release that ends the edits of its graphs, even if it is not its source's first.
     pub resets: bool,
     /// It is a release that is not saved if the head has the same rows.
@@ -181,7 +183,7 @@ pub struct InForceTest {
 }
 
 /// See [`NewBatch::size_test`].
-pub type SizeTest = Box<dyn FnOnce(u64) -> BoxFuture<'static, Result<(), Error>> + Send + Sync>;
+pub type SizeTest = Box<dyn FnOnce(u64, Vec<String>) -> BoxFuture<'static, Result<(), Error>> + Send + Sync>;
 
 /// See [`NewBatch::loss_test`].
 pub type LossTest = Box<

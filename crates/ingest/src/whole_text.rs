@@ -1,6 +1,6 @@
 //! The two requests whose text is read whole before anything is saved: the content that a source's graph is to hold, and a publisher's patch.
 //!
-//! Such a patch is saved as a release's difference. The comparison and the fold know only the order of batches, so it keeps one row for each triple.
+//! Such a patch is saved as a release's difference. The comparison and the fold know only the order of batches, so it keeps one row for each quad.
 
 use std::io::Read;
 use std::sync::Arc;

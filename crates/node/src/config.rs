@@ -54,6 +54,8 @@ pub struct Config {
     pub collect_after: Duration,
     /// About how many records of batches or versions are sealed into one volume.
     pub volume_records: usize,
+    /// How many differences of a source make a fold due, however few rows they have.
+    pub chain_releases: usize,
     /// With fewer nodes than this, a packet for every other costs a run less than a second trip over the network.
     pub grid_from: usize,
     /// The fewest triples for each worker that a run loads between two checkpoints.

@@ -212,6 +212,19 @@ impl Relabelling {
         Some(self.stored.0.nodes().get(self.kept[node as usize]? as usize))
     }
 
+    /// Each new node that is to be a stored one, and that one.
+    pub fn pairs(&self) -> impl Iterator<Item = [&[u8]; 2]> {
+        let kept = self.new.0.nodes().iter().zip(&self.kept);
+        kept.filter_map(|(new, kept)| Some([new, self.stored.0.nodes().get((*kept)? as usize)]))
+    }
+
+    /// One of the new chunks, with the labels that are kept, and otherwise with its own.
+    pub fn with_partners(&self, chunk: &Chunk) -> Chunk {
+        let mut terms = Terms::default();
+        chunk.terms.iter().for_each(|term| terms.push(self.partner(term).unwrap_or(term)));
+        Chunk { terms, triples: chunk.triples.clone(), operations: chunk.operations.clone(), ..*chunk }
+    }
+
     /// One of the release's chunks, with the labels that are kept, and otherwise with new ones in `scope`.
     pub fn apply(&self, chunk: &Chunk, scope: &Scope) -> Chunk {
         let mut terms = Terms::default();

@@ -13,7 +13,7 @@ mod sources;
 mod standings;
 mod three_ways;
 
-pub use content::Content;
+pub use content::{Content, TooManyBlankNodes};
 pub use in_force::InForce;
 pub use masks::Masks;
 pub use removals::{Removals, Survivors};

@@ -145,12 +145,16 @@ impl Sources {
 
     /// The same just before the batch with this `sequence`.
     pub fn head_before(&self, graph: &str, sequence: u64) -> Option<&Head> {
-        let hash = graph_hash(graph);
+        self.head_by_hash(graph_hash(graph), sequence).filter(|head| head.graph == graph)
+    }
+
+    /// The same for the graph with this `hash`.
+    pub fn head_by_hash(&self, hash: u64, sequence: u64) -> Option<&Head> {
         let (&(_, since), head) = self.changes.range((hash, 0)..(hash, sequence)).next_back()?;
         let is_ended = |head: &Head| {
             head.graph != UNNAMED_GRAPH && self.ends_of_named.range(since..sequence).next().is_some()
         };
-        head.as_deref().filter(|head| head.graph == graph && !head.is_lacking && !is_ended(head))
+        head.as_deref().filter(|head| !head.is_lacking && !is_ended(head))
     }
 
     /// That head, and then the releases before it, back to when the graph became a source's.

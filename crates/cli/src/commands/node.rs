@@ -119,6 +119,9 @@ pub struct Args {
     /// About how many old records of batches or versions go into one file. Tests make it small
     #[arg(long, env = "TESSERA_VOLUME_RECORDS", value_name = "N", default_value = "4096", hide = true)]
     volume_records: std::num::NonZeroU16,
+    /// How many differences of a source make a fold due. Tests make it small
+    #[arg(long, env = "TESSERA_CHAIN_RELEASES", value_name = "N", default_value_t = 64, hide = true, value_parser = clap::value_parser!(u16).range(2..))]
+    chain_releases: u16,
     /// From how many nodes on a run that adds to a closure sends its messages through rows and columns. It must be the
     /// same on all nodes
     #[arg(long, env = "TESSERA_GRID_FROM", value_name = "N", default_value_t = 32)]
@@ -275,6 +278,7 @@ impl Args {
             purge_grace: self.purge_grace,
             collect_after: self.collect_after,
             volume_records: self.volume_records.get().into(),
+            chain_releases: self.chain_releases.into(),
             grid_from: self.grid_from,
             portion_triples: self.portion_triples.unwrap_or(fitting_triples),
             scrub_every: self.scrub_every,

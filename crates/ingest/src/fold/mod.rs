@@ -82,7 +82,11 @@ impl Folder {
             sealed.insert(label.id, notes);
         }
         self.sealed = sealed;
-        let steps = plan::steps(&catalog, self.sealed.values().map(Arc::as_ref));
+        let steps = plan::steps(
+            &catalog,
+            (&uploads.sources(&catalog, None).await?, node.config.chain_releases),
+            self.sealed.values().map(Arc::as_ref),
+        );
         self.settled_at = steps.is_empty().then_some(catalog.revision);
         self.pauses.retain(|graph, _| steps.iter().any(|it| it.0 == *graph));
         drop(catalog);

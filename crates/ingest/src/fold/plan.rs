@@ -6,18 +6,17 @@ use std::sync::Arc;
 use tessera_api::{BatchKind, Folded};
 use tessera_catalog::{Batch, Catalog, Fold};
 use tessera_rdf::{Band, UNNAMED_GRAPH, graph_hash};
+use tessera_writes::Sources;
 
 /// A chain is rewritten once its deletions, and the rows that they undo, are one for so many of the others. That takes about
 /// 14 nights at 0.75% a night. See `journal/folding.md`.
 const LIVE_PER_DEAD: u64 = 5;
 /// Fewer dead rows cost less than the records that a rewrite changes.
 const DEAD_ROWS_MIN: u64 = 20_000;
-/// It is also rewritten once it has so many differences.
-const CHAIN_MAX: usize = 64;
-/// Likewise, whole releases are left alone until they have so many rows together, or are half as many.
+/// Likewise, whole releases are left alone until they have so many rows together, or are half as many as a chain may be.
 const COVERED_ROWS_MIN: u64 = 1_000;
-/// The head and the release before it stay differences, so both can be withdrawn.
-const DIFFERENCES_KEPT: usize = 2;
+/// So many releases follow a base, so that the head and the one before it can be withdrawn.
+const RELEASES_KEPT: usize = 2;
 const RELEASES_PER_COMMAND_MAX: usize = 1000;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -52,7 +51,8 @@ struct Release {
     deleting_rows: u64,
 }
 
-/// An edit that masks whatever some graphs hold at its place in the order. It needs the releases before it.
+/// An edit that masks whatever some graphs hold at its place in the order. It needs the releases before it that have those graphs.
+/// An edit is made so only for graphs that have no source, but release 0.6 made others, and a withdrawal may bring a source back.
 struct Sweep {
     id: String,
     sequence: u64,
@@ -75,6 +75,7 @@ impl Sweep {
             (BatchKind::Add, _) => return None,
             (BatchKind::Replace, _) => Some(vec![hash_of(batch.source.graph.as_deref())]),
             (BatchKind::Patch, _) if !is_known => None,
+            (BatchKind::Patch, _) if let Some(emptied) = &traces.emptied => Some(emptied.cleared.clone()),
             (BatchKind::Patch, None) => return None,
             (BatchKind::Patch, _) if traces.reach.as_ref().is_some_and(|it| it.clears_none) => return None,
             (BatchKind::Patch, Some(whole)) => {
@@ -130,6 +131,7 @@ impl Release {
 /// The next step for each source that has one, with its graph.
 pub(super) fn steps<'a>(
     catalog: &Catalog,
+    (heads, chain_max): (&Sources, usize),
     sealed: impl Iterator<Item = &'a Notes>,
 ) -> Vec<(Option<String>, Step)> {
     let open = Notes::of(catalog.inputs.batches().iter());
@@ -146,11 +148,13 @@ pub(super) fn steps<'a>(
     let of_each = sources.into_iter().filter(|(_, all)| all.len() > 1).filter_map(|(graph, mut releases)| {
         releases.retain(|it| it.changed_in <= latest);
         releases.sort_by_key(|it| it.sequence);
-        let (hash, is_of_quads) =
-            (hash_of(graph.as_deref()), graph.as_deref().and_then(tessera_api::source_of_quads).is_some());
-        let sweeps = sweeps
-            .iter()
-            .filter(|it| it.graphs.as_ref().is_none_or(|graphs| is_of_quads || graphs.contains(&hash)));
+        let is_of_quads = graph.as_deref().and_then(tessera_api::source_of_quads).is_some();
+        let own = graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+        let is_own =
+            |graph: u64, sequence| heads.head_by_hash(graph, sequence).is_some_and(|it| it.source == own);
+        let sweeps = sweeps.iter().filter(|it| {
+            it.graphs.as_ref().is_none_or(|graphs| graphs.iter().any(|graph| is_own(*graph, it.sequence)))
+        });
         let source = Source {
             live: releases
                 .iter()
@@ -163,6 +167,7 @@ pub(super) fn steps<'a>(
             // A release that the latest versions have is not made final, since its rows would stay all the same.
             oldest_kept: catalog.oldest_kept(),
             is_of_quads,
+            chain_max,
         };
         Some((
             graph.clone(),
@@ -180,6 +185,8 @@ struct Source<'a> {
     sweeps: BTreeSet<u64>,
     oldest_kept: u64,
     is_of_quads: bool,
+    /// A chain is also rewritten once it has so many differences.
+    chain_max: usize,
 }
 
 impl Source<'_> {
@@ -194,9 +201,9 @@ impl Source<'_> {
         (!due.is_empty()).then_some(Step::Collect(due))
     }
 
-    /// With the live release in this `place` as the base, if so many `later` ones follow, and it covers enough.
-    fn fold(&self, place: usize, later: usize) -> Option<Fold> {
-        let (base, later) = (self.live[place], self.live.get(place + 1..place + 1 + later)?);
+    /// With the live release in this `place` as the base, if enough follow, and it covers enough.
+    fn fold(&self, place: usize) -> Option<Fold> {
+        let (base, later) = (self.live[place], self.live.get(place + 1..place + 1 + RELEASES_KEPT)?);
         let sweep =
             self.sweeps.range(..base.sequence).next_back().filter(|_| !base.ends_edits || self.is_of_quads);
         // Such a base does not clear a graph that an earlier release has emptied, so it covers all before it or none.
@@ -211,7 +218,7 @@ impl Source<'_> {
             .filter(|it| (sweep.copied().unwrap_or(0)..base.sequence).contains(&it.sequence));
         let beneath = Vec::from_iter(beneath.filter(|it| it.covered_in().is_none()));
         let is_worth_it = beneath.iter().map(|it| it.rows).sum::<u64>() >= COVERED_ROWS_MIN
-            || beneath.len() >= CHAIN_MAX / 2;
+            || beneath.len() >= self.chain_max / 2;
         let covered = beneath.iter().rev().take(RELEASES_PER_COMMAND_MAX).map(|it| it.named()).collect();
         let later = later.iter().map(|it| it.named()).collect();
         (is_worth_it && base.version <= self.oldest_kept).then(|| Fold {
@@ -226,19 +233,19 @@ impl Source<'_> {
     /// The nearest base needs the fewest versions to have gone.
     fn cover(&self) -> Option<Step> {
         let mut whole = (0..self.live.len()).filter(|place| self.live[*place].is_whole);
-        whole.find_map(|place| self.fold(place, 1)).map(Step::Cover)
+        whole.find_map(|place| self.fold(place)).map(Step::Cover)
     }
 
     fn rewrite(&self) -> Option<Step> {
         let first = self.live.iter().rposition(|it| it.is_whole)?;
-        let candidates = first + 1..self.live.len().saturating_sub(DIFFERENCES_KEPT);
+        let candidates = first + 1..self.live.len().saturating_sub(RELEASES_KEPT);
         let last = candidates.rev().find(|place| self.live[*place].version <= self.oldest_kept)?;
         let chain = &self.live[first..=last];
         let dead = 2 * chain.iter().map(|it| it.deleting_rows).sum::<u64>();
         let live = chain.iter().map(|it| it.rows).sum::<u64>().saturating_sub(dead);
-        let is_due = dead >= DEAD_ROWS_MIN.max(live / LIVE_PER_DEAD) || chain.len() > CHAIN_MAX;
+        let is_due = dead >= DEAD_ROWS_MIN.max(live / LIVE_PER_DEAD) || chain.len() > self.chain_max;
         // A purge takes it for granted that what it has rewritten clears no graph.
-        let fold = self.fold(last, DIFFERENCES_KEPT).filter(|_| is_due && !self.live[last].is_purged)?;
+        let fold = self.fold(last).filter(|_| is_due && !self.live[last].is_purged)?;
         // Otherwise most of the chain would stay beside its copy.
         (2 * fold.covered.len() >= chain.len() - 1).then_some(Step::Rewrite(fold))
     }

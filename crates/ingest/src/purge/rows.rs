@@ -127,14 +127,23 @@ impl Rewriter<'_> {
                     let may_change =
                         position < plan.end || (band == Band::Release && !self.masks.live.is_empty());
                     let place = plan.place_of(batch, band);
-                    may_change.then(|| Sift { id: self.files.name(), pass, stored, position, band, place })
+                    (may_change && batch.covered_in().is_none()).then(|| Sift {
+                        id: self.files.name(),
+                        pass,
+                        stored,
+                        position,
+                        band,
+                        place,
+                    })
                 };
                 let tasks = Vec::from_iter(some.iter().map(task));
                 let due = Vec::from_iter(tasks.iter().flatten().copied());
                 let files = due.iter().map(|it| (it.stored.file, it.stored.triples)).collect();
                 let mut replies = holders.ask(files, |at| due[at]).await?.into_iter();
                 for (&((at, stored), _), task) in some.iter().zip(&tasks).filter(|_| is_last) {
-                    let left = task.and_then(|_| replies.next()).unwrap_or(Left::Whole);
+                    // The deletions of a covered release's rows may have been collected, and its base need not clear their graphs.
+                    let unread = if page[at].1.covered_in().is_some() { Left::Nothing } else { Left::Whole };
+                    let left = task.and_then(|_| replies.next()).unwrap_or(unread);
                     chunks[at].extend(self.keep(stored, left).await?);
                 }
             }

@@ -26,6 +26,8 @@ const ENDED_GRAPHS_MAX: usize = 1024;
 pub(super) struct Meaning {
     /// For a plain file, whose rows must be in none of their graphs.
     sources: Option<Sources>,
+    /// The hash of the graph that it replaces as an edit, which must be no source's.
+    replaced: Option<u64>,
     /// Whether it is a release that is [compared](super::releases), or the repeat of one.
     pub is_compared: bool,
     repeat: Option<Repeat>,
@@ -108,6 +110,10 @@ impl Uploads {
             (None, None) if new.intent.is_plain && new.kind == BatchKind::Add => {
                 meaning.sources = Some(self.sources(catalog, draft).await?);
             }
+            (None, None) if new.intent.is_put => {
+                meaning.replaced =
+                    Some(graph_hash(new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH)));
+            }
             _ => {}
         }
         if saved.is_none() && new.is_release() {
@@ -180,21 +186,25 @@ impl Uploads {
         Ok(has_head)
     }
 
-    /// Has a plain file sent again, if a source may have taken one of the graphs of its rows while it came.
-    /// Otherwise gives the number of replacements for which that holds. A draft is checked again when it is published.
+    /// Has a plain file or a `PUT` sent again, if a source may have taken one of the graphs of its rows while it came.
+    /// Otherwise gives the number of releases for which that holds. A draft is checked again when it is published.
     pub(super) async fn check_still_plain(
         &self,
         state: &UploadState,
         source: &Source,
     ) -> Result<Option<u64>, Error> {
-        let (Some(before), Some(reach)) = (&state.meaning.sources, &source.traces.reach) else {
+        let Meaning { sources: before, replaced, .. } = &state.meaning;
+        let Some(reach) = source.traces.reach.as_ref().filter(|_| before.is_some() || replaced.is_some())
+        else {
             return Ok(None);
         };
         let catalog = self.node.consensus.local();
         let now = self.sources(&catalog, state.draft.as_deref()).await?;
-        if now != *before
-            && now.heads().any(|it| reach.graphs.covers(&it.graph) && before.head(&it.graph).is_none())
-        {
+        let is_taken = |before: &Sources| {
+            now != *before
+                && now.heads().any(|it| reach.graphs.covers(&it.graph) && before.head(&it.graph).is_none())
+        };
+        if before.as_ref().is_some_and(is_taken) || replaced.is_some_and(|it| now.has_corrections(it)) {
             return Err(Error::unavailable("a release has come meanwhile, so the file must be sent again"));
         }
         Ok(state.draft.is_none().then(|| catalog.inputs.replacements()))

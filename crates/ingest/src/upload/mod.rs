@@ -27,7 +27,7 @@ use tokio::sync::OnceCell;
 use self::meaning::Meaning;
 pub use self::meaning::plain_file_refusal;
 use crate::comparison::SentRows;
-use crate::content::Content;
+use crate::content::{Content, clearing};
 use crate::content_hash::ContentHash;
 use crate::copies::too_few_machines;
 use crate::reach::Reached;
@@ -176,6 +176,16 @@ impl Uploads {
             return self.receive_repeat((&new.id, &source), pieces, &state).await;
         }
         self.check_new(&new)?;
+        if new.intent.is_patch {
+            // It makes the head of all its source's graphs, whatever its rows.
+            let own = [new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH)];
+            let all = match &new.delivery.graphs {
+                Some(graphs) => clearing(graphs.named.iter().map(String::as_str)),
+                None => clearing(own.into_iter()),
+            };
+            state.check_rows(&all)?;
+            state.reached.note(&all);
+        }
         let first = self.pieces_of(state.content.opening().into_iter().map(Ok));
         let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
@@ -237,7 +247,7 @@ impl Uploads {
         }
         delivery.iter_mut().filter(|it| it.tenth).for_each(|it| it.repeats = repeats);
         if let Some(test) = size_test.take_if(|_| !intent.is_patch) {
-            test(triples - repeats).await?;
+            test(triples - repeats, Vec::new()).await?;
         }
         let mut prefixes = prefixes::new_in(opening, &self.node.consensus.local());
         let find =
@@ -291,7 +301,7 @@ impl Uploads {
         {
             (*rows, difference.came, difference.went) = ((*rows + came).saturating_sub(went), came, went);
             if let Some(test) = size_test {
-                test(*rows).await?;
+                test(*rows, Vec::new()).await?;
             }
         }
         self.save_if(&mut batch, condition.as_ref(), is_patient).await

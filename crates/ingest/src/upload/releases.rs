@@ -165,7 +165,9 @@ impl Uploads {
         let has_size =
             |it: &(_, Arc<Batch>)| it.1.delivered_triples() + it.1.source.traces.filtered_triples() == sent;
         if let Some(test) = new.size_test.take_if(|_| !head.last().is_some_and(has_size)) {
-            test(sent - repeats).await?;
+            let is_first = new.source_of_quads().is_some_and(|it| sources.head(it).is_none());
+            let named = new.delivery.graphs.iter().filter(|_| is_first).flat_map(|it| it.named.clone());
+            test(sent - repeats, named.collect()).await?;
         }
         let compared = comparison.carry_out(state, &head).await?;
         Ok(((head, wanted), compared, repeats))

@@ -3,11 +3,12 @@
 use std::cell::Cell;
 use std::mem::take;
 
+use hashbrown::HashSet;
 use oxrdf::NamedNode;
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{Expression, GraphPattern, GraphTarget};
 use spargebra::term::{GraphNamePattern, GroundQuadPattern, NamedNodePattern, QuadPattern, TriplePattern};
-use tessera_rdf::{Relabelling, Structures, UNNAMED_GRAPH, graph_hash, means_unnamed_graph};
+use tessera_rdf::{Relabelling, Structures, UNNAMED_GRAPH, means_unnamed_graph};
 
 use super::parse::UpdateStatement;
 use crate::error::Result;
@@ -50,21 +51,18 @@ pub(super) fn target_of(statement: &UpdateStatement) -> Option<&str> {
     }
 }
 
-/// If the target of a `COPY` or `MOVE` is one of the `graphs` with these hashes, has it delete and add only the rows that differ, and says so.
-/// To add the others again would keep them in the graph whatever its source sends later.
-pub(super) fn change_only_what_differs(statement: &mut UpdateStatement, graphs: &[u64]) -> bool {
+/// Has a `COPY` or `MOVE` delete and add only the rows that differ. To add the others again would keep them in a source's graph
+/// whatever that sends later.
+pub(super) fn change_only_what_differs(statement: &mut UpdateStatement) {
     let [first @ Operation::Drop { .. }, Operation::DeleteInsert { insert, pattern, .. }, ..] =
         &mut statement.operations[..]
     else {
-        return false;
+        return;
     };
     let target = match &insert[0].graph_name {
         GraphNamePattern::NamedNode(iri) if !means_unnamed_graph(iri.as_str()) => iri.clone(),
         _ => NamedNode::new_unchecked(UNNAMED_GRAPH),
     };
-    if !graphs.contains(&graph_hash(target.as_str())) {
-        return false;
-    }
     let [subject, predicate, object] = ["s", "p", "o"].map(oxrdf::Variable::new_unchecked);
     let triple = TriplePattern {
         subject: subject.clone().into(),
@@ -92,20 +90,50 @@ pub(super) fn change_only_what_differs(statement: &mut UpdateStatement, graphs: 
         pattern: only(&held, pattern),
     };
     *pattern = only(pattern, &held);
-    true
 }
 
-/// Whether an `ADD`, `COPY` or `MOVE` has anything to copy. If not it fails, unless it is `SILENT`, and does not empty its target:
-/// the source is more likely misspelt, or has been moved already.
-pub(super) fn has_source(statement: &UpdateStatement, closure: &Closure) -> Result<bool> {
-    let source = statement.operations.iter().find_map(|operation| match operation {
+/// The blank nodes of the structures that both graphs of a `COPY` or `MOVE` have under different labels. Their rows do not differ either.
+/// As in [`nodes_to_keep`], no structure is among them that another graph has a node of, and the `closure` must have all graphs.
+pub(super) fn nodes_in_common(
+    statement: &UpdateStatement,
+    closure: &Closure,
+    memory_bytes: usize,
+) -> Result<HashSet<Vec<u8>>> {
+    let term = |iri: &str| (iri != UNNAMED_GRAPH).then(|| format!("<{iri}>").into_bytes());
+    let (Some(origin), Some(target)) = (origin_of(statement), target_of(statement).map(term)) else {
+        return Ok(HashSet::new());
+    };
+    let (origin, take_room) = (origin.and_then(term), room_for_structures(memory_bytes));
+    let (mut copied, mut stored) = (Structures::default(), Structures::default());
+    closure.add_structures([origin.as_deref(), target.as_deref()], &mut copied, &take_room)?;
+    if !copied.nodes().is_empty() {
+        closure.add_structures([target.as_deref(), origin.as_deref()], &mut stored, &take_room)?;
+    }
+    Ok(Relabelling::of_move(copied, stored, false).pairs().flatten().map(<[u8]>::to_vec).collect())
+}
+
+/// Says whether so many more triples fit.
+fn room_for_structures(memory_bytes: usize) -> impl Fn(usize) -> bool {
+    let triples_left = Cell::new(memory_bytes / Structures::TRIPLE_BYTES);
+    move |triples| triples_left.get().checked_sub(triples).map(|left| triples_left.set(left)).is_some()
+}
+
+/// The graph that an `ADD`, `COPY` or `MOVE` reads, if any: its IRI, unless it is the unnamed one.
+#[expect(clippy::option_option, reason = "`None` is the unnamed graph everywhere")]
+fn origin_of(statement: &UpdateStatement) -> Option<Option<&str>> {
+    statement.operations.iter().find_map(|operation| match operation {
         Operation::DeleteInsert { pattern, .. } => Some(match &**pattern {
             GraphPattern::Graph { name: NamedNodePattern::NamedNode(iri), .. } => Some(iri.as_str()),
             _ => None,
         }),
         _ => None,
-    });
-    let Some(source) = source else { return Ok(false) };
+    })
+}
+
+/// Whether an `ADD`, `COPY` or `MOVE` has anything to copy. If not it fails, unless it is `SILENT`, and does not empty its target:
+/// the source is more likely misspelt, or has been moved already.
+pub(super) fn has_source(statement: &UpdateStatement, closure: &Closure) -> Result<bool> {
+    let Some(source) = origin_of(statement) else { return Ok(false) };
     // The unnamed graph always exists, so adding it is no error.
     let is_harmless = source.is_none() && statement.operations.len() == 1;
     match closure.holds_any_in(source)? {
@@ -132,15 +160,13 @@ pub(super) fn nodes_to_keep(
     else {
         return Ok(None);
     };
-    let triples_left = Cell::new(memory_bytes / Structures::TRIPLE_BYTES);
-    let take_room =
-        |triples| triples_left.get().checked_sub(triples).map(|left| triples_left.set(left)).is_some();
+    let take_room = room_for_structures(memory_bytes);
     let [target, source] = [target, source].map(|it| {
         Some(iri_of(it)).filter(|it| *it != UNNAMED_GRAPH).map(|it| format!("<{it}>").into_bytes())
     });
     let structures_of = |graphs: [&Option<Vec<u8>>; 2]| {
         let mut structures = Structures::default();
-        match closure.add_structures(graphs.map(Option::as_deref), &mut structures, take_room) {
+        match closure.add_structures(graphs.map(Option::as_deref), &mut structures, &take_room) {
             Err(Error::OverLimit(_)) => Ok(None),
             read => read.map(|()| (!structures.nodes().is_empty()).then_some(structures)),
         }

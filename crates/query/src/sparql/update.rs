@@ -12,7 +12,7 @@ use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
 use spargebra::term::{GraphName, GraphNamePattern, GroundQuad, GroundQuadPattern, TriplePattern};
 use tessera_api::BatchKind;
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Scope, UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Scope, UNNAMED_GRAPH, graph_hash, means_unnamed_graph};
 
 use super::algebra::Subtree;
 use super::budget::{Budget, Limits};
@@ -21,7 +21,7 @@ use super::dataset::Dataset;
 use super::new_nodes::Labeller;
 use super::parse::{UpdateStatement, parse_update};
 use super::transfer::{
-    change_only_what_differs, has_source, nodes_to_keep, resolve_unnamed_graph, target_of,
+    change_only_what_differs, has_source, nodes_in_common, nodes_to_keep, resolve_unnamed_graph, target_of,
 };
 use super::update_rows::BatchBuilder;
 use crate::error::Result;
@@ -180,6 +180,7 @@ impl Update<'_> {
             deletes_only_unnamed: self.deletes_only_unnamed,
             labeller: Labeller::new(setting, self.text),
             kept: None,
+            left_alone: Default::default(),
             added_to: HashMap::new(),
             chunk: ChunkBuilder::default(),
             take,
@@ -208,9 +209,13 @@ impl Update<'_> {
             };
             batch.kept = None;
             batch.digest.take_if(|_| statement.copies);
-            let is_correction =
-                statement.copies && change_only_what_differs(&mut statement, &setting.source_graphs);
-            if statement.copies && has_all_graphs && !is_correction {
+            batch.left_alone.clear();
+            if target_of(&statement).is_some_and(|it| setting.source_graphs.contains(&graph_hash(it))) {
+                if has_all_graphs {
+                    batch.left_alone = nodes_in_common(&statement, closure, limits.memory_bytes / 2)?;
+                }
+                change_only_what_differs(&mut statement);
+            } else if statement.copies && has_all_graphs {
                 batch.kept =
                     nodes_to_keep(&statement, closure, setting.moves_to_new_nodes, limits.memory_bytes / 2)?;
             }

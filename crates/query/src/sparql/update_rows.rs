@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use oxrdf::Term;
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphTarget, QueryDataset};
@@ -54,6 +54,8 @@ pub(super) struct BatchBuilder<'a> {
     pub labeller: Labeller<'a>,
     /// During a `MOVE`, the nodes of its target that are added in the place of its source's.
     pub kept: Option<Relabelling>,
+    /// During a `COPY` or `MOVE`, the blank nodes whose triples are neither deleted nor added.
+    pub left_alone: HashSet<Vec<u8>>,
     /// For each triple that the step will delete from every graph, the graphs to which it has added that so far.
     pub added_to: HashMap<[Vec<u8>; 3], BTreeSet<Option<Vec<u8>>>>,
     pub chunk: ChunkBuilder,
@@ -228,7 +230,12 @@ impl BatchBuilder<'_> {
             GraphNamePattern::Variable(variable) => Some(iri(variable)?),
         };
         let subject = subject.filter(|text| Kind::of(text) != Kind::Literal)?;
-        Some(Instance { pattern: quad, graph, terms: [subject, predicate, object?] })
+        let terms = [subject, predicate, object?];
+        (!terms.iter().any(|it| self.left_alone.contains(it))).then_some(Instance {
+            pattern: quad,
+            graph,
+            terms,
+        })
     }
 
     /// Puts in `chunk` the quads that `template` makes of `solution`, and gives their new nodes in the order in which they came.

@@ -67,7 +67,8 @@ impl Recorder {
         let text = |at: u32| chunk.terms.get(at as usize);
         let hashes = Vec::from_iter(chunk.terms.iter().map(|it| xxh3_128_with_seed(it, self.seed)));
         let (mut kinds, mut records) = (HashMap::new(), Vec::with_capacity(chunk.triples.len()));
-        for (action, _, triples) in chunk.changes() {
+        for (action, graph, triples) in chunk.changes() {
+            let graph = graph.map_or(0, |it| hashes[it as usize]).to_le_bytes();
             for &triple @ [_, predicate, object] in triples {
                 let class = (text(predicate) == TYPE && text(object).starts_with(b"<")).then_some(object);
                 let kind = *kinds.entry((predicate, class)).or_insert_with(|| {
@@ -76,8 +77,8 @@ impl Recorder {
                     let next = all.len() as u32;
                     *all.entry((own(predicate), class.map(own))).or_insert(next)
                 });
-                let terms = triple.map(|it| hashes[it as usize].to_le_bytes());
-                let hash = xxh3_128_with_seed(terms.as_flattened(), self.seed);
+                let [s, p, o] = triple.map(|it| hashes[it as usize].to_le_bytes());
+                let hash = xxh3_128_with_seed([graph, s, p, o].as_flattened(), self.seed);
                 let tail =
                     u128::from(kind) << KIND_SHIFT | u128::from(step << 1 | u32::from(action == Action::Add));
                 records.push(hash << HASH_SHIFT | tail);

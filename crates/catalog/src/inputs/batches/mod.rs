@@ -251,7 +251,7 @@ impl Catalog {
             self.inputs.pending_bytes = self.pending_bytes() + batch.record_bytes(&id.to_owned()) as u64;
             self.runs.set_pending(id, true);
         }
-        self.inputs.replacements += u64::from(batch.source.kind == BatchKind::Replace);
+        self.inputs.replacements += u64::from(batch.source.is_replacing_file(id));
         self.inputs.batches.insert(id.to_owned(), Arc::new(batch));
     }
 

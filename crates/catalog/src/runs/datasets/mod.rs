@@ -72,15 +72,16 @@ impl Dataset {
 }
 
 impl Batch {
-    /// Whether some row of it may be for one of these graphs.
+    /// Whether it may change one of these graphs. A release reaches all of its source's, whatever its rows, since a fold may give it all their rows.
     pub fn may_reach(&self, graphs: &GraphPatterns) -> bool {
-        match (&self.source.traces.reach, &self.source.graph) {
-            (Some(reach), _) => reach.everywhere.is_some() || reach.graphs.overlaps(graphs),
-            (None, Some(graph)) if self.source.kind == BatchKind::Replace => {
-                self.source.graphs_of_quads().chain([graph]).any(|it| graphs.covers(it))
+        let own = self.source.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH);
+        let replaces = self.source.kind == BatchKind::Replace;
+        (replaces
+            && self.source.graphs_of_quads().map(String::as_str).chain([own]).any(|it| graphs.covers(it)))
+            || match &self.source.traces.reach {
+                Some(reach) => reach.everywhere.is_some() || reach.graphs.overlaps(graphs),
+                None => !replaces || self.source.graph.is_none(),
             }
-            (None, _) => true,
-        }
     }
 
     /// Whether it reaches these graphs only by deleting from every graph what none of them held, and they had last changed by then.

@@ -39,8 +39,11 @@ impl Tally {
     }
 
     fn add(&mut self, chunk: &Chunk) {
-        for triple in &chunk.triples {
-            let hash = || self.hashes.hasher().hash_one(triple.map(|at| chunk.terms.get(at as usize)));
+        for (graph, triple) in
+            chunk.changes().flat_map(|(_, graph, all)| all.iter().map(move |it| (graph, it)))
+        {
+            let terms = triple.map(|at| chunk.terms.get(at as usize));
+            let hash = || self.hashes.hasher().hash_one((chunk.graph(graph), terms));
             self.found += u64::from(self.hashes.len() >= HASHES_MAX || self.hashes.insert(hash()));
         }
     }

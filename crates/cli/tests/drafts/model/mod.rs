@@ -2,6 +2,8 @@
 //!
 //! A new kind of write is a `Kind` with its line in `History::command`. Any other event is a row of `EVENTS`.
 
+mod requests;
+mod specification;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
