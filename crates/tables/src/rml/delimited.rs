@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use csv::{ByteRecord, ReaderBuilder};
 
+use super::quotes::{CheckedQuotes, misquoted};
 use super::row::Row;
 use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table, TakeBatch};
 use super::{Error, Result, bad};
@@ -12,8 +13,6 @@ use super::{Error, Result, bad};
 /// The header must end within so many bytes and records.
 const START_BYTES: u64 = 1 << 20;
 const RECORDS_ABOVE_MAX: usize = 20;
-/// It is read after the file. The library takes a quote that is never closed for a field, which then swallows this.
-const END: &str = "\u{1}end";
 /// Only a quote that is not closed makes a row longer than this.
 const RECORD_BYTES_MAX: u64 = 256 << 20;
 
@@ -47,10 +46,31 @@ fn is_blank(record: &ByteRecord) -> bool {
     record.as_slice().trim_ascii().is_empty()
 }
 
+/// Whether each line of `record` would be a row of that `width`, or blank, if quotes were just text.
+fn is_rows_without_quotes(record: &ByteRecord, delimiter: u8, width: usize) -> bool {
+    if memchr::memchr2(delimiter, b'\n', record.as_slice()).is_none() {
+        return true;
+    }
+    let text = Vec::from_iter(record).join(&delimiter);
+    let mut lines = text.split(|it| *it == b'\n').filter(|it| !it.trim_ascii().is_empty());
+    lines.all(|line| memchr::memchr_iter(delimiter, line).count() + 1 == width)
+}
+
+/// A tab stays, since it shows that the line has not been split at its delimiter.
+fn trimmed_name(name: &[u8]) -> &[u8] {
+    if name.contains(&b'\t') {
+        name
+    } else {
+        name.strip_prefix("\u{feff}".as_bytes()).unwrap_or(name).trim_ascii()
+    }
+}
+
 /// Case counts only if some column is spelt exactly so.
 fn columns_called(names: &ByteRecord, name: &str) -> Vec<usize> {
     let all = |is_same: fn(&[u8], &[u8]) -> bool| {
-        Vec::from_iter((0..names.len()).filter(|it| is_same(names[*it].trim_ascii(), name.trim().as_bytes())))
+        Vec::from_iter(
+            (0..names.len()).filter(|it| is_same(trimmed_name(&names[*it]), name.trim().as_bytes())),
+        )
     };
     Some(all(PartialEq::eq)).filter(|it| !it.is_empty()).unwrap_or_else(|| all(<[u8]>::eq_ignore_ascii_case))
 }
@@ -94,33 +114,33 @@ pub fn read<'a>(
     let header = Arc::new(find_header(table, &start, has_tabs)?);
     let is_padded = header.names.len() > 1 && header.names.iter().skip(1).all(|it| it.starts_with(b" "));
     let has_returns = start.iter().find(|it| b"\r\n".contains(it)) == Some(&b'\r');
-    let end = format!("{}\n{END}", if has_returns { "\r" } else { "" });
-    let text = Cursor::new(start).chain(text).chain(Cursor::new(end)).take(RECORD_BYTES_MAX);
+    let header_at = header.names.position().map_or(0, |it| it.byte() as usize);
+    // A table that does not quote looks like one that does, if a value begins with a quote and a later one ends with one.
+    let (mut may_not_quote, mut joined_line) =
+        (!start[header_at..].trim_ascii_start().starts_with(b"\""), None);
+    let end: &[u8] = if has_returns { b"\r\n" } else { b"\n" };
+    let text = Cursor::new(start).chain(text).chain(end);
+    let text = CheckedQuotes::new(text, header.delimiter, header_at).take(RECORD_BYTES_MAX);
     let (mut reader, mut record) = (reader(header.delimiter, text), ByteRecord::new());
     let new = || Records { table, header: header.clone(), fields: ByteRecord::new(), lines: Vec::new() };
     let (mut batch, mut passed_over) = (new(), 0);
     for number in 0.. {
         reader.get_mut().set_limit(RECORD_BYTES_MAX);
-        reader.read_byte_record(&mut record).map_err(|error| match error.into_kind() {
-            csv::ErrorKind::Io(error) => Error::Io(error),
+        let has_record = reader.read_byte_record(&mut record).map_err(|error| match error.into_kind() {
+            csv::ErrorKind::Io(error) => error.downcast().unwrap_or_else(Error::Io),
             other => Error::BadInput(format!("{other:?}")),
         })?;
-        let (bytes, width) = (record.as_slice(), header.names.len());
-        if bytes == END.as_bytes() {
-            break;
-        }
         // The library's count is before the second half of a CRLF, but after a lone LF.
-        let breaks = memchr::memchr_iter(b'\n', bytes).count() as u64;
-        let has_ended_line = !has_returns && !bytes.ends_with(END.as_bytes());
-        let line = reader.position().line().saturating_sub(breaks + u64::from(has_ended_line)).max(1);
-        let spans_rows =
-            |field: &[u8]| header.delimiter == b'\t' && field.contains(&b'\n') && field.contains(&b'\t');
-        if bytes.ends_with(END.as_bytes())
-            || record.is_empty()
-            || reader.get_ref().limit() == 0
-            || (breaks > 0 && record.iter().any(spans_rows))
-        {
-            return bad(format!("line {line}: a field begins with a quote that is not closed"));
+        let (breaks, width) =
+            (memchr::memchr_iter(b'\n', record.as_slice()).count() as u64, header.names.len());
+        let line = reader.position().line().saturating_sub(breaks + u64::from(!has_returns)).max(1);
+        if reader.get_ref().limit() == 0 {
+            return misquoted(line, "that is not closed");
+        } else if !has_record {
+            if let Some(line) = joined_line.filter(|_| may_not_quote) {
+                return misquoted(line, "and has several lines, but each of those would be a row too");
+            }
+            break;
         } else if is_blank(&record) || number == header.above {
             continue;
         } else if number < header.above {
@@ -129,7 +149,17 @@ pub fn read<'a>(
         } else if record.len() != width {
             return bad(format!("line {line}: it has {} fields, and the header has {width}", record.len()));
         }
+        if record.iter().map(trimmed_name).eq(header.names.iter().map(trimmed_name)) {
+            return bad(format!(
+                "line {line}: it repeats the header. Give the parts of the table in a folder, each with its own"
+            ));
+        }
+        may_not_quote = may_not_quote && is_rows_without_quotes(&record, header.delimiter, width);
+        joined_line = joined_line.or((breaks > 0).then_some(line));
         for field in header.columns.iter().map(|column| &record[*column]) {
+            if is_padded && field.starts_with(b" ") && field.trim_ascii().starts_with(b"\"") {
+                return misquoted(line, "after a space");
+            }
             batch.fields.push_field(if is_padded { field.trim_ascii() } else { field });
         }
         batch.lines.push(line);

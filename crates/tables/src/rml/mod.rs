@@ -8,6 +8,7 @@ mod join;
 mod json;
 mod mapping;
 mod parquet_in;
+mod quotes;
 mod row;
 mod table;
 mod terms;

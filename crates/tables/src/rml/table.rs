@@ -69,11 +69,9 @@ impl Table {
         let (ending, file) = (name.rsplit('.').next().unwrap_or_default(), File::open(path)?);
         let text = |file| -> Box<dyn Read> {
             let mut decoder = DecodeReaderBytesBuilder::new();
-            // So that what is not UTF-8 is an error, and no U+FFFD.
-            decoder
-                .encoding(self.encoding.filter(|it| *it != encoding_rs::UTF_8))
-                .utf8_passthru(true)
-                .strip_bom(true);
+            let encoding = self.encoding.filter(|it| *it != encoding_rs::UTF_8);
+            // So that what is not UTF-8 is an error, and no U+FFFD. But beside an encoding, that would ignore the mark of UTF-8.
+            decoder.encoding(encoding).utf8_passthru(encoding.is_none()).strip_bom(true);
             Box::new(decoder.bom_override(true).build(compression.unpack(file)))
         };
         match &self.kind {

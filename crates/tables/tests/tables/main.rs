@@ -1,5 +1,6 @@
 //! Tables in and out, without a cluster.
 
+mod dialects;
 mod mappings;
 mod parquet_out;
 mod suites;

@@ -13,9 +13,9 @@ const PREFIXES: &str = "PREFIX : <x:> PREFIX rr: <http://www.w3.org/ns/r2rml#> P
 const PEOPLE: &str = r#":People old:logicalSource [ SOURCE ] ; rr:subjectMap [ rr:template "x:p/{id}" ] ;
     rr:predicateObjectMap [ rr:predicate :name ; rr:objectMap [ old:reference "name" ] ],
         [ rr:predicate :weight ; rr:objectMap [ old:reference "weight" ; rr:datatype xsd:decimal ] ] ."#;
-const ONE_THREAD: Settings = Settings { threads: 1, limit: None, compress: false };
+pub const ONE_THREAD: Settings = Settings { threads: 1, limit: None, compress: false };
 
-fn mapped(
+pub fn mapped(
     mapping: &str,
     tables: &[(&str, &[u8])],
     settings: Settings,
