@@ -414,13 +414,21 @@ impl Client {
         prepare: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Stream<'_>, Error> {
         self.retrying(self.preferred.load(Relaxed), |node| {
-            let request = after(cancellation, prepare(self.request(node, method.clone(), path)));
-            let request = if self.compresses() { request.header(ACCEPT_ENCODING, "zstd") } else { request };
-            let response = self.runtime.block_on(self.while_alive(
-                node,
-                Leaving::of(&method, path),
-                self.send(node, request),
-            ))??;
+            let ask = |compressed: bool| {
+                let request = after(cancellation, prepare(self.request(node, method.clone(), path)));
+                let request = if compressed { request.header(ACCEPT_ENCODING, "zstd") } else { request };
+                self.runtime.block_on(self.while_alive(
+                    node,
+                    Leaving::of(&method, path),
+                    self.send(node, request),
+                ))?
+            };
+            let mut response = ask(self.compresses())?;
+            // A compressed answer shows its own end.
+            if !self.compresses() && !crate::marks_its_end(&response) {
+                drop(response);
+                response = ask(true)?;
+            }
             Stream::start(self, node, response)
         })
     }

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, RequestBuilder};
 pub use reqwest::{Method, Url};
-pub use stream::Stream;
+pub use stream::{Stream, marks_its_end};
 use tokio::runtime::Runtime;
 pub use upload::{Saved, Target, ZSTD_LEVEL};
 

@@ -3,11 +3,22 @@
 use std::io::{self, BufRead, Read, Write};
 
 use bytes::{Buf, Bytes};
-use reqwest::Response;
-use zstd::stream::write::Decoder;
+use reqwest::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
+use reqwest::{Response, StatusCode, Version};
+use zstd::stream::raw::Decoder;
+use zstd::stream::zio::Writer;
 
 use crate::Client;
 use crate::retry::{Failure, Leaving};
+
+/// Whether HTTP marks the end of its body. Otherwise that is the end of the connection, which a cut looks like too.
+pub fn marks_its_end(response: &Response) -> bool {
+    let headers = response.headers();
+    response.version() >= Version::HTTP_2
+        || response.status() == StatusCode::NO_CONTENT
+        || headers.contains_key(CONTENT_LENGTH)
+        || headers.get(TRANSFER_ENCODING).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"chunked"))
+}
 
 /// The body of an answer. It ends only if it is whole; otherwise reading fails, and goes on failing,
 /// with [`io::ErrorKind::ConnectionAborted`].
@@ -16,7 +27,7 @@ pub struct Stream<'a> {
     node: usize,
     response: Response,
     /// If it comes compressed.
-    unpacker: Option<Decoder<'static, Vec<u8>>>,
+    unpacker: Option<Writer<Vec<u8>, Decoder<'static>>>,
     unread: Result<Bytes, String>,
 }
 
@@ -24,7 +35,12 @@ impl<'a> Stream<'a> {
     pub(crate) fn start(client: &'a Client, node: usize, response: Response) -> Result<Self, Failure> {
         let mut stream = Self { client, node, response, unpacker: None, unread: Ok(Bytes::new()) };
         if stream.header("content-encoding") == Some("zstd") {
-            stream.unpacker = Some(Decoder::new(Vec::new()).map_err(|error| Failure::Final(error.into()))?);
+            let decoder = Decoder::new().map_err(|error| Failure::Final(error.into()))?;
+            stream.unpacker = Some(Writer::new(Vec::new(), decoder));
+        } else if !marks_its_end(&stream.response) {
+            let advice = "a proxy has taken away the mark of the answer's end, so a part would look like the whole. \
+                          Have it speak HTTP/1.1 to the nodes, and pass on chunks or compression";
+            return Err(Failure::Final(io::Error::other(advice).into()));
         }
         stream.unread = Ok(stream.receive()?);
         Ok(stream)
@@ -57,7 +73,7 @@ impl<'a> Stream<'a> {
     fn unpacked(&mut self, bytes: Bytes) -> io::Result<Bytes> {
         let Some(unpacker) = &mut self.unpacker else { return Ok(bytes) };
         unpacker.write_all(&bytes).and_then(|()| unpacker.flush())?;
-        Ok(std::mem::take(unpacker.get_mut()).into())
+        Ok(std::mem::take(unpacker.writer_mut()).into())
     }
 
     /// More bytes, or none at the end.
@@ -68,7 +84,11 @@ impl<'a> Stream<'a> {
                 Leaving::Late,
                 self.response.chunk(),
             ))?? {
-                None => return Ok(Bytes::new()),
+                // A proxy may mark the end of what it has got of a broken answer.
+                None => {
+                    let ended = self.unpacker.as_mut().map_or(Ok(()), Writer::finish);
+                    return ended.map(|()| Bytes::new()).map_err(|error| Failure::Broken(error.to_string()));
+                }
                 Some(bytes) => match self.unpacked(bytes).map_err(|error| Failure::Final(error.into()))? {
                     bytes if bytes.is_empty() => {}
                     bytes => return Ok(bytes),

@@ -322,3 +322,35 @@ fn a_deletion_whose_first_answer_was_lost_has_succeeded() {
     assert!(client(&urls, 0).delete(&["tags", "a"], true).is_ok());
     assert_eq!(client(&urls, 0).delete(&["tags", "a"], false).unwrap_err().status(), Some(404));
 }
+
+/// A proxy may end its own answer properly though the node's has broken off, or may mark no end at all.
+#[test]
+fn an_answer_through_a_proxy_is_whole_only_if_it_shows_its_end() {
+    let text = "<e:s> <e:p> <e:o> .\n".repeat(100);
+    for (has_length, compresses, is_cut, expected) in [
+        (false, true, false, true),
+        (false, true, true, false),
+        (true, true, true, false),
+        (false, false, false, false),
+    ] {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.write_all(text.as_bytes()).and_then(|()| encoder.flush()).unwrap();
+        let packed = if is_cut { encoder.get_ref().clone() } else { encoder.finish().unwrap() };
+        let plain = text.clone();
+        let proxy = node_with_head(move |head, socket| {
+            let is_packed = compresses && head.contains(&"accept-encoding: zstd".into());
+            let (coding, body) =
+                if is_packed { ("zstd", &packed[..]) } else { ("identity", plain.as_bytes()) };
+            let length =
+                if has_length { format!("content-length: {}\r\n", body.len()) } else { String::new() };
+            let head =
+                format!("HTTP/1.1 200 \r\ntessera-version: 7\r\ncontent-encoding: {coding}\r\n{length}\r\n");
+            _ = socket.get_mut().write_all(&[head.as_bytes(), body].concat());
+        });
+        let settings =
+            Settings { token: Some("token".into()), compress: Some(has_length), ..Settings::new(&[proxy]) };
+        let client = Client::new(settings).unwrap();
+        let read = client.export(Some(7), Form::Expanded).ok().and_then(|it| io::read_to_string(it).ok());
+        assert_eq!(read, expected.then(|| text.clone()), "{has_length} {compresses} {is_cut}");
+    }
+}

@@ -6,11 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use percent_encoding::percent_decode_str;
-use reqwest::header::{
-    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, IF_NONE_MATCH, TRANSFER_ENCODING,
-};
+use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE, ETAG, HeaderName, IF_NONE_MATCH};
 use reqwest::redirect::Policy;
-use reqwest::{Client, Response, StatusCode, Url, Version};
+use reqwest::{Client, Response, StatusCode, Url};
 use tessera_rdf::{Compression, Format};
 use tokio::runtime::Runtime;
 
@@ -89,9 +87,7 @@ fn fetch_once(runtime: &Runtime, slot: &Slot, url: &Url, is_unframed: bool) -> a
         Some(Compression::Zstd) => name += ".zst",
         _ => {}
     }
-    let has_end = answer.version() >= Version::HTTP_2
-        || answer.headers().contains_key(CONTENT_LENGTH)
-        || header(&answer, TRANSFER_ENCODING).is_some_and(|it| it.eq_ignore_ascii_case("chunked"))
+    let has_end = tessera_client::marks_its_end(&answer)
         || Compression::of_name(&name.to_ascii_lowercase()).0 != Compression::None;
     if status != StatusCode::OK {
         return Err(bad_input(format!("HTTP {status}")));
