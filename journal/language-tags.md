@@ -35,3 +35,27 @@ A rule's joins must stay look-ups, so there a bare tag from `SET` in a pattern i
 An independent test then found two more places, which had been wrong from the start: an `EXISTS` within another, and a tag as the pattern of `REGEX`. Both ignore case now. Looking for their like turned up two that are refused: cutting other text at a tag, and a `MINUS` within an `EXISTS`.
 
 **Tests.** `query/tests/suite/languages.rs`, `a_new_rule_may_not_mind_the_case_of_a_language_tag`, and a case among those of SPARQL-RL. Five patterns that the twin had answered moved from the first test to the one of refusals.
+
+## Joins compare terms again (0.7)
+**The problem.** The hidden variable and its test kept neither SPARQL's scopes nor its plans. A review of 0.6 found six bugs in them: a cross product of 700 million rows where 0.5 took 0.1 s,
+wrong rows from `MINUS` and `OPTIONAL`, a `SERVICE` without values, and standing shapes that no longer compiled. The estimate above, "about as many times more as there are languages", had assumed ten languages, and a table of codes has 7,000.
+The rewriting is in 197bf4c5. What had to stay: `"en-GB"` never silently misses its tag.
+
+| option | |
+|---|---|
+| Compare exactly, and say so | `"en-GB"` is the usual spelling, so most tables of languages would miss without a word. |
+| Put the data's side in lower case, at its triple pattern | It keeps the scopes, and matches. But where that side is on the left of an `OPTIONAL` or `MINUS`, its rows come out respelt, "Ann" as "ann". And a `DELETE` would miss them. |
+| Check each value as it comes to the join | A join by look-ups asks for `"en-gb"`, and never sees `"en-GB"`. To see it, the planner would have to be kept from look-ups, which changes plans again. |
+| Ask the dictionary for the other spellings of each tag | Exact, but `"DE"` and `"No"` are somewhere in any large graph, so every join would be refused. |
+| **Leave the pattern alone, and first ask the data for capitals** | Chosen, and the only one built. |
+
+For each triple pattern, path and `VALUES` that can bind a joined variable, one `ASK` looks for a value with a capital, and fails with that value. Expressions and services check their own values as they come.
+Without capitals both readings agree, so an answer is always SPARQL's. A test compares each plan with that of `LCASE(LANG())`, and random queries with tags are now held against `spareval`.
+
+The same check replaced the refusal of other text at compile time. So what 0.5 answered rightly is answered again, and stored shapes need no lenient way of their own. Rules keep their refusal, since a failure there would stop runs.
+
+**What it costs.** A join with `"en-GB"` in the data worked in 0.6, and now gets 400. One such value in a predicate refuses all joins on that predicate, even about other subjects. The question reads all objects of that predicate.
+A `SERVICE` is not sent the tag, so that it cannot drop other spellings unseen. A query without `LANG` pays nothing.
+
+**The spellings of `shapes --infer`** had the same mistake: a hidden variable that groups, `DISTINCT` and joins compared. Each place that binds a spelling now has its own variable, and groups sample theirs.
+An ordered `DISTINCT` subquery gives canonical names, since grouping would lose its order. `COUNT(DISTINCT *)` still sees the spellings.

@@ -170,6 +170,9 @@ impl<'a> FormulaCompiler<'a> {
                 return Ok(call(Function::named("kind of integer").expect("a cast"), operands));
             }
             (Parsed::Custom(iri), _) if *iri == crate::tags::AS_TAG => "TAG".to_owned(),
+            (Parsed::Custom(iri), _) if crate::Counterpart::of_function(iri.as_str()).is_some() => {
+                iri.as_str().to_owned()
+            }
             (Parsed::Custom(iri), _) => {
                 let is_cast = |name: &&str| name.bytes().all(|it| it.is_ascii_alphabetic()) && *name >= "a";
                 iri.as_str().strip_prefix(XSD).filter(is_cast).ok_or_else(unknown)?.to_owned()

@@ -22,6 +22,12 @@ pub enum OverLimit {
     /// A group is too large to count.
     #[error("a group has 2^64 solutions or more, which cannot be counted")]
     Count,
+    /// A value with capitals is matched exactly with a language tag, or with text made from one. This is how it begins.
+    #[error(
+        "a language tag has no case, so it is unclear whether \"{0}\" matches one here; write LCASE(LANG(...)) and put the other \
+         side in lower case too, or compare the tag itself in a FILTER"
+    )]
+    CaseOfTag(String),
 }
 
 impl OverLimit {

@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    OverLimit, Value,
+    Counterpart, OverLimit, Value,
     error::{Evaluated, NoValue, VALUE_BYTES_MAX},
     functions::{Function, Needs},
     order,
@@ -236,7 +236,10 @@ impl FormulaNode {
         match self {
             Self::Constant(value) => !value.is_literal(),
             Self::Argument(_) => true,
-            Self::Call(function, _) => ["IRI", "DATATYPE", "BNODE", "UUID"].contains(&function.name),
+            Self::Call(function, _) => {
+                ["IRI", "DATATYPE", "BNODE", "UUID"].contains(&function.name)
+                    || Counterpart::of_function(function.name).is_some()
+            }
             Self::If(parts) => parts[1..].iter().any(Self::may_give_resources),
             Self::Coalesce(choices) => choices.iter().any(Self::may_give_resources),
             Self::Bound(_) | Self::Regex(..) | Self::Replace(..) | Self::Logical { .. } | Self::In(..) => {
@@ -264,6 +267,7 @@ impl FormulaNode {
     fn may_exceed_limits(&self) -> bool {
         match self {
             Self::Replace(..) => true,
+            Self::Call(function, _) => Counterpart::of_function(function.name).is_some(),
             Self::Regex(_, operands) => operands[1..].iter().any(|it| it.as_constant().is_none()),
             _ => false,
         }
@@ -300,6 +304,9 @@ fn computes(function: &Function) -> bool {
 /// Why `function` has no value for these `arguments`.
 #[cold]
 fn why_not(function: &Function, arguments: &[Value]) -> NoValue {
+    if let Some(Err(capitals)) = Counterpart::of_function(function.name).map(|it| it.check(&arguments[0])) {
+        return NoValue::OverLimit(capitals.into());
+    }
     let is_too_long = |it: &Value| matches!(it, Value::Long { numeral, .. } if numeral.is_too_long());
     match computes(function) && arguments.iter().all(Value::is_number) && arguments.iter().any(is_too_long) {
         true => NoValue::OverLimit(OverLimit::Number.into()),

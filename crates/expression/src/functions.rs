@@ -6,6 +6,7 @@ use oxsdatatypes::{Date, DateTime, Decimal};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
+    Counterpart,
     Value::{self, Boolean, Integer},
     arithmetic::{self, to_whole},
     calendar,
@@ -64,6 +65,12 @@ static FUNCTIONS: &[Function] = &[
     terms("STR", 1..=1, |it| it[0].lexical().map(Value::string)),
     terms("LANG", 1..=1, |it| it[0].is_literal().then(|| Value::string(it[0].language()))),
     terms("TAG", 1..=1, |it| Some(crate::tags::in_lower_case(&it[0]))),
+    terms(Counterpart::Tag.function(), 1..=1, |it| {
+        Counterpart::Tag.check(&it[0]).ok().map(|()| it[0].clone())
+    }),
+    terms(Counterpart::Text.function(), 1..=1, |it| {
+        Counterpart::Text.check(&it[0]).ok().map(|()| it[0].clone())
+    }),
     terms("DATATYPE", 1..=1, |it| it[0].datatype().map(Value::Iri)),
     // The compiler adds the base, if there is one.
     terms("IRI", 1..=2, |it| strings::to_iri(&it[0], it.get(1))),

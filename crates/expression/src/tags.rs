@@ -1,16 +1,54 @@
 //! Case makes no difference in a language tag. Tags are stored in lower case, so whatever one is compared with is put in lower case too.
 //!
-//! In other text case does matter. So text that was made from a tag cannot be compared with what may have capitals, unless `LCASE`
-//! or `UCASE` has said which case the tag is to have.
+//! In other text case does matter, and a join compares terms as they are. So there a tag may only meet values without capitals, for which
+//! both readings agree, unless `LCASE` or `UCASE` has said which case the tag is to have.
 
 use oxrdf::vocab::xsd;
 use oxrdf::{Literal, NamedNodeRef, Variable};
 use spargebra::algebra::{Expression, Function};
 
-use crate::{CompileError, Value};
+use crate::{OverLimit, Value};
 
 /// The function [`in_lower_case`], which no query can name.
 pub(crate) const AS_TAG: NamedNodeRef = NamedNodeRef::new_unchecked("as tag");
+
+/// What a value is matched with exactly, and so must have no capitals for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Counterpart {
+    /// A tag, which only a string can equal.
+    Tag,
+    /// Any term that was made from one.
+    Text,
+}
+
+impl Counterpart {
+    /// The name of its [guard](Self::guard), which no query can write.
+    pub(crate) const fn function(self) -> &'static str {
+        match self {
+            Self::Tag => "beside a tag",
+            Self::Text => "beside text of a tag",
+        }
+    }
+
+    pub(crate) fn of_function(name: &str) -> Option<Self> {
+        [Self::Tag, Self::Text].into_iter().find(|it| it.function() == name)
+    }
+
+    /// Fails if `value` could match in another case.
+    pub fn check(self, value: &Value) -> Result<(), OverLimit> {
+        let text = value.lexical().filter(|_| self == Self::Text || value.as_simple().is_some());
+        match text.filter(|it| it.contains(|it: char| it.is_ascii_uppercase())) {
+            Some(text) => Err(OverLimit::CaseOfTag(crate::error::start_of(&text))),
+            None => Ok(()),
+        }
+    }
+
+    /// Has `expression` [check](Self::check) each of its values.
+    pub fn guard(self, expression: &mut Expression) {
+        let function = Function::Custom(NamedNodeRef::new_unchecked(self.function()).into());
+        *expression = Expression::FunctionCall(function, vec![expression.clone()]);
+    }
+}
 
 /// Says whether a variable holds a language tag or, where it is so named, [shows](shows_tag) one.
 pub type HoldsTag<'a> = &'a dyn Fn(&Variable) -> bool;
@@ -35,7 +73,9 @@ pub fn gives_tag(expression: &Expression, holds_tag: HoldsTag) -> bool {
             | Function::EncodeForUri,
             operands,
         ) => operands.first().is_some_and(is_tag),
-        Expression::FunctionCall(Function::Custom(cast), operands) if *cast == xsd::STRING => {
+        Expression::FunctionCall(Function::Custom(cast), operands)
+            if *cast == xsd::STRING || is_guard(cast.as_str()) =>
+        {
             operands.first().is_some_and(is_tag)
         }
         Expression::FunctionCall(Function::Replace, operands) => {
@@ -49,6 +89,10 @@ pub fn gives_tag(expression: &Expression, holds_tag: HoldsTag) -> bool {
         Expression::Coalesce(choices) => any_of(choices.iter().collect()),
         _ => false,
     }
+}
+
+fn is_guard(function: &str) -> bool {
+    Counterpart::of_function(function).is_some()
 }
 
 /// Whether the value of `expression` may depend on the case of a tag, as it does where that of a variable that `shows` one does.
@@ -75,32 +119,35 @@ pub fn shows_tag(expression: &Expression, shows: HoldsTag) -> bool {
 
 /// Has `expression` ignore case wherever it compares a language tag, or looks for something in one.
 ///
-/// It fails if it does so with other text that [shows](shows_tag) a tag, but is changed in full even then.
+/// Where it does so with other text that [shows](shows_tag) a tag, `unclear` is given each operand whose capitals would decide.
 pub fn ignore_case_of_tags(
     expression: &mut Expression,
     holds_tag: HoldsTag,
     shows: HoldsTag,
-) -> Result<(), CompileError> {
-    let operands = crate::operands_mut(expression).into_iter();
-    let below = operands.map(|it| ignore_case_of_tags(it, holds_tag, shows)).fold(Ok(()), Result::and);
+    unclear: &mut dyn FnMut(&mut Expression),
+) {
+    crate::operands_mut(expression)
+        .into_iter()
+        .for_each(|it| ignore_case_of_tags(it, holds_tag, shows, unclear));
     let read = &*expression;
     let compared = compared(read);
-    let is_plain = |it: &&Expression| match it {
+    let is_plain = |it: &Expression| match it {
         Expression::Literal(it) => !it.value().contains(|it: char| it.is_ascii_uppercase()),
         Expression::NamedNode(it) => !it.as_str().contains(|it: char| it.is_ascii_uppercase()),
         _ => false,
     };
-    let is_unclear = |it: &&Expression| shows_tag(it, shows) && !gives_tag(it, holds_tag);
-    let is_refused = compared.split_first().is_some_and(|(first, others)| {
-        let differs =
-            |other| (is_unclear(first) && !is_plain(other)) || (is_unclear(other) && !is_plain(first));
-        !gives_tag(first, holds_tag) && others.iter().filter(|it| !gives_tag(it, holds_tag)).any(differs)
-    });
+    let is_tag = |it: &Expression| gives_tag(it, holds_tag);
     // The result is a part of the text, which must keep its case.
-    let cuts_at_tag = matches!(read, Expression::FunctionCall(Function::StrBefore | Function::StrAfter, _))
-        && matches!(compared[..], [text, sought] if !gives_tag(text, holds_tag) && !is_plain(&text) && gives_tag(sought, holds_tag));
+    let cuts = matches!(read, Expression::FunctionCall(Function::StrBefore | Function::StrAfter, _));
+    let decides = |at: usize| {
+        let counterparts = if at == 0 { &compared[1..] } else { &compared[..1] };
+        let minds_case = |it: &&Expression| if is_tag(it) { cuts && at == 0 } else { shows_tag(it, shows) };
+        !is_plain(compared[at]) && !is_tag(compared[at]) && counterparts.iter().any(minds_case)
+    };
+    let deciding = Vec::from_iter((0..compared.len()).map(decides));
+    let operands = crate::operands_mut(expression).into_iter().zip(deciding);
+    operands.filter(|it| it.1).for_each(|it| unclear(it.0));
     ignore_case_in_operands(expression, holds_tag);
-    if is_refused || cuts_at_tag { Err(CompileError::CaseOfTag) } else { below }
 }
 
 /// The operands of which `expression` compares the first with each other one.

@@ -38,7 +38,10 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 impl From<tessera_expression::OverLimit> for Error {
     fn from(limit: tessera_expression::OverLimit) -> Self {
-        Self::OverLimit(limit.to_string())
+        match limit {
+            tessera_expression::OverLimit::CaseOfTag(_) => Self::BadQuery(limit.to_string()),
+            _ => Self::OverLimit(limit.to_string()),
+        }
     }
 }
 

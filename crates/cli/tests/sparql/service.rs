@@ -228,6 +228,23 @@ fn a_service_resolves_iris_against_the_base_of_the_query() {
 }
 
 #[test]
+fn a_service_is_sent_all_but_a_language_tag() {
+    let far = Cluster::start(BINARY, 1);
+    publish(&far, "far", "<e:a> <e:code> 'de' . <e:b> <e:code> 'en-GB' .");
+    let url = far.url(0, "/sparql");
+    let near = allowing(&url, 1);
+    let query = |row| {
+        format!(
+            "SELECT ?s {{ VALUES (?s ?l) {{ ({row}) }} BIND(LANG(?l) AS ?t) SERVICE <{url}> {{ ?s <e:code> ?t }} }}"
+        )
+    };
+    // It would be refused if the endpoint were asked about the other subject too.
+    assert_eq!(rows(&near, 0, "", &query("<e:a> 'Apfel'@de")), ["<e:a>"]);
+    let refusal = ask(&near, 0, "", "*/*", &query("<e:b> 'colour'@en-GB"));
+    assert!(refusal.status == 400 && refusal.text.contains("LCASE"), "{refusal:?}");
+}
+
+#[test]
 fn a_service_within_exists_is_refused_if_it_would_miss_the_tested_row() {
     let far = Cluster::start(BINARY, 1);
     publish(&far, "far", "<e:ann> <e:until> 2030 . <e:ben> <e:until> 2020 .");

@@ -1,8 +1,9 @@
 //! Case makes no difference in a language tag.
 
-use tessera_query::View;
+use tessera_query::sparql::{PlanDetail, Query};
+use tessera_query::{Error, View};
 
-use crate::fixture::{LIMITS, Metered, ask, chunk};
+use crate::fixture::{LIMITS, Metered, PREFIXES, ask, chunk};
 
 #[test]
 fn a_tag_is_found_however_it_is_written() {
@@ -25,22 +26,11 @@ fn a_tag_is_found_however_it_is_written() {
         "FILTER(REPLACE(LANG(?l), $TAG, 'x') = 'x' && STRBEFORE(LANG(?l), SUBSTR($TAG, 3)) = 'en')",
         "FILTER(<http://www.w3.org/2001/XMLSchema#string>(LANG(?l)) = $TAG)",
         "FILTER(LANG(?l) >= $TAG && LANG(?l) <= $TAG)",
-        "BIND(CONCAT('@', LANG(?l)) AS ?t) { SELECT (CONCAT('@', $TAG) AS ?t) {} }",
         "{ SELECT ?s (GROUP_CONCAT(LANG(?l)) AS ?t) { ?s :label ?l } GROUP BY ?s } FILTER(?t = $TAG)",
         "VALUES ?t { $TAG } FILTER(LANG(?l) = ?t)",
         "BIND(COALESCE(LANG(?l), '') AS ?t) BIND(?t AS ?u) FILTER(?u = $TAG)",
-        "BIND(LANG(?l) AS ?t) VALUES ?t { $TAG 'de' }",
-        "BIND(LANG(?l) AS ?t) ?who :speaks ?t . :odd :code ?t",
-        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :speaks ?t }",
         "BIND(LANG(?l) AS ?t) FILTER EXISTS { FILTER(?t = $TAG) }",
-        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :label ?m FILTER EXISTS { :odd :code ?t } }",
-        "BIND(LANG(?l) AS ?t) FILTER NOT EXISTS { FILTER NOT EXISTS { :odd :code ?t } }",
-        "VALUES ?t { $TAG } FILTER EXISTS { FILTER EXISTS { ?s :label ?m BIND(LANG(?m) AS ?t) } }",
         "FILTER(REGEX($TAG, LANG(?l)) && REPLACE($TAG, LANG(?l), '') = '')",
-        "BIND(LANG(?l) AS ?t) OPTIONAL { ?who :speaks ?t } FILTER BOUND(?who)",
-        "BIND(LANG(?l) AS ?t) MINUS { VALUES ?t { 'en-US' } }",
-        "VALUES ?t { $TAG } FILTER EXISTS { ?s :label ?other BIND(LANG(?other) AS ?t) }",
-        "VALUES ?t { $TAG } { SELECT ?s (MIN(LANG(?l)) AS ?t) { ?s :label ?l } GROUP BY ?s }",
         "{ SELECT ?s { ?s :label ?l } GROUP BY ?s (LANG(?l) AS ?t) HAVING(?t = $TAG) }",
     ] {
         for tag in ["'en-GB'", "'en-gb'"] {
@@ -48,15 +38,13 @@ fn a_tag_is_found_however_it_is_written() {
             assert_eq!(rows(&query), british, "{query}");
         }
     }
-    // Other strings keep their case, and a joined value its spelling.
+    // Other strings keep their case.
     for (pattern, expected) in [
         (
             "{ ?s :code ?t } UNION { ?s :label ?l BIND(LANG(?l) AS ?t) } FILTER(?s = :odd && ?t != 'en-gb')",
             "'en-GB'",
         ),
-        ("?s :label ?l BIND(LANG(?l) AS ?t) ?s :speaks ?t", "'en-GB'"),
         (":uk :label ?l BIND(CONCAT(?l, '@', LANG(?l)) AS ?t) FILTER(?t = 'tumour@en-gb')", "'tumour@en-gb'"),
-        (":uk :label ?l BIND(LANG(?l) AS ?t) OPTIONAL { :us :speaks ?t }", "'en-gb'"),
     ] {
         assert_eq!(
             rows(&format!("SELECT ?t {{ {pattern} }}")),
@@ -66,11 +54,72 @@ fn a_tag_is_found_however_it_is_written() {
     }
 }
 
-/// Its letters have a case, and the tag's have none. So the query has to say which case the tag is to have.
+/// A join compares terms as they are, so it would miss a tag that has capitals.
 #[test]
-fn other_text_with_a_tag_is_compared_only_once_the_tag_has_a_case() {
+fn a_tag_is_joined_with_lower_case_and_refused_beside_capitals() {
+    for pattern in [
+        "BIND(CONCAT('@', LANG(?l)) AS ?t) { SELECT (CONCAT('@', $TAG) AS ?t) {} }",
+        "BIND(LANG(?l) AS ?t) VALUES ?t { $TAG 'de' }",
+        "BIND(LANG(?l) AS ?t) ?who :speaks ?t . :odd :code ?t",
+        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :speaks ?t }",
+        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :label ?m FILTER EXISTS { :odd :code ?t } }",
+        "BIND(LANG(?l) AS ?t) FILTER NOT EXISTS { FILTER NOT EXISTS { :odd :code ?t } }",
+        "VALUES ?t { $TAG } FILTER EXISTS { FILTER EXISTS { ?s :label ?m BIND(LANG(?m) AS ?t) } }",
+        "BIND(LANG(?l) AS ?t) OPTIONAL { ?who :speaks ?t } FILTER BOUND(?who)",
+        "BIND(LANG(?l) AS ?t) MINUS { VALUES ?t { $OTHER } }",
+        "VALUES ?t { $TAG } FILTER EXISTS { ?s :label ?other BIND(LANG(?other) AS ?t) }",
+        "VALUES ?t { $TAG } { SELECT ?s (MIN(LANG(?l)) AS ?t) { ?s :label ?l } GROUP BY ?s }",
+        "BIND(LANG(?l) AS ?t) ?s :speaks|:writes ?t",
+        "BIND(LANG(?l) AS ?t) { ?s :speaks ?spoken BIND(STR(?spoken) AS ?t) }",
+        "BIND(LANG(?l) AS ?t) { SELECT ?s (MIN(?spoken) AS ?t) { ?s :speaks ?spoken } GROUP BY ?s }",
+        "BIND(LANG(?l) AS ?t) GRAPH ?g { ?s :writes ?t }",
+        "BIND(LANG(?l) AS ?t) { BIND(COALESCE(LANG(?none), $TAG) AS ?t) }",
+        ". ?s :speaks ?t MINUS { :us :label ?m BIND(LANG(?m) AS ?t) }",
+        "BIND(IRI(CONCAT('x:', LANG(?l))) AS ?t) FILTER EXISTS { ?t :is :language }",
+    ] {
+        for (tag, other) in [("en-gb", "en-us"), ("en-GB", "en-US")] {
+            let data = format!(
+                ":uk :label 'tumour'@en-GB ; :speaks '{tag}' . :us :label 'tumor'@en-US . :odd :code '{tag}', :EN . \
+                 <x:{tag}> :is :language . :odd :name 'Odd' . :g {{ :uk :writes '{tag}' }}"
+            );
+            let closure = Metered::build(&[chunk(&data)], 2, 1000).reader();
+            let ask = |query: &str| ask(&closure, View::Expanded, LIMITS, query);
+            let pattern =
+                pattern.replace("$TAG", &format!("'{tag}'")).replace("$OTHER", &format!("'{other}'"));
+            match (ask(&format!("SELECT DISTINCT ?s {{ ?s :label ?l {pattern} }}")), tag) {
+                (Ok(rows), "en-gb") => assert_eq!(rows, ["<http://e/uk>"], "{pattern}"),
+                (Err(Error::BadQuery(why)), "en-GB") if why.contains("write LCASE(LANG(...))") => {}
+                (other, _) => panic!("{pattern} with {tag}: {other:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_join_on_a_tag_has_the_plan_of_any_other() {
+    let data =
+        String::from_iter((0..300).map(|n| format!(":s{n} :label 'a'@x-{n} . :c{n} :code 'x-{n}' . ")));
+    let closure = Metered::build(&[chunk(&data)], 2, 1000).reader();
+    for rest in
+        ["?c :code ?t", "OPTIONAL { ?c :code ?t }", "MINUS { ?c :code ?t }", "FILTER EXISTS { ?c :code ?t }"]
+    {
+        let [of_tag, of_text] = ["LANG(?l)", "LCASE(LANG(?l))"].map(|value| {
+            let text = format!("{PREFIXES} SELECT * {{ ?s :label ?l BIND({value} AS ?t) {rest} }}");
+            let query =
+                Query { text: &text, base_iri: None, view: View::Expanded, dataset: &Default::default() };
+            query.plan(&closure, LIMITS, PlanDetail::Found).unwrap().replace(value, "")
+        });
+        assert_eq!(of_tag, of_text);
+    }
+}
+
+/// Its letters have a case, and the tag's have none. So beside capitals, the query has to say which case the tag is to have.
+#[test]
+fn other_text_with_a_tag_meets_capitals_only_once_the_tag_has_a_case() {
     let data = ":uk :label 'tumour'@en-GB ; :key 'tumour@en-gb' . :us :label 'tumor'@en-US .";
-    let closure = Metered::build(&[chunk(data)], 2, 1000).reader();
+    let [closure, with_capitals] =
+        [data, &data.replace("@en-gb", "@en-GB")].map(|it| Metered::build(&[chunk(it)], 2, 1000).reader());
+    let refusal = |query: &str| ask(&with_capitals, View::Expanded, LIMITS, query).expect_err(query);
     let ask = |query: &str| ask(&closure, View::Expanded, LIMITS, query);
     let british = ask("SELECT ?s { ?s :label 'tumour'@en-GB }").unwrap();
     for pattern in [
@@ -80,8 +129,8 @@ fn other_text_with_a_tag_is_compared_only_once_the_tag_has_a_case() {
         "BIND(CONCAT(?l, '@', LANG(?l)) AS ?t) BIND(CONCAT(?t, '!') AS ?u) FILTER(CONTAINS(?u, $TAG) && REGEX(?t, $TAG))",
         "{ SELECT ?s (CONCAT('in ', MIN(LANG(?l))) AS ?t) { ?s :label ?l } GROUP BY ?s HAVING(CONCAT('in ', MIN(LANG(?l))) = CONCAT('in ', $TAG)) }",
         "BIND($KEY AS ?k) ?s :key ?k",
-        "BIND($KEY AS ?k) VALUES ?k { 'tumour@en-gb' }",
-        "BIND($KEY AS ?k) MINUS { VALUES ?k { 'tumor@en-us' } }",
+        "BIND($KEY AS ?k) VALUES ?k { 'tumour@en-gb' $TAG }",
+        "BIND($KEY AS ?k) MINUS { VALUES ?k { 'tumor@en-us' $TAG } }",
         "BIND($KEY AS ?k) OPTIONAL { ?who :key ?k } FILTER BOUND(?who)",
         "BIND($KEY AS ?k) FILTER EXISTS { ?s :key ?k }",
         "BIND($KEY AS ?k) FILTER EXISTS { FILTER(STRENDS(?k, STR($TAG))) }",
@@ -95,10 +144,12 @@ fn other_text_with_a_tag_is_compared_only_once_the_tag_has_a_case() {
     ] {
         let pattern = pattern.replace("$KEY", "CONCAT(STR(?l), '@', LANG(?l))");
         let query = format!("SELECT ?s {{ ?s :label ?l {pattern} }}");
-        let refusal = ask(&query.replace("$TAG", "'en-GB'")).expect_err(&query);
+        let refusal = refusal(&query.replace("$TAG", "'en-GB'"));
         assert!(refusal.to_string().contains("write LCASE(LANG(...))"), "{query}: {refusal}");
-        let query = query.replace("LANG(?l)", "LCASE(LANG(?l))").replace("$TAG", "'en-gb'");
-        assert_eq!(ask(&query).unwrap(), british, "{query}");
+        for tag in ["LANG(?l)", "LCASE(LANG(?l))"] {
+            let query = query.replace("LANG(?l)", tag).replace("$TAG", "'en-gb'");
+            assert_eq!(ask(&query).unwrap(), british, "{query}");
+        }
     }
     // It may be shown, sorted and counted.
     let shown = "SELECT (CONCAT(?l, '@', LANG(?l)) AS ?k) { ?s :label ?l } GROUP BY ?l ORDER BY ?k";

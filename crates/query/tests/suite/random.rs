@@ -25,6 +25,27 @@ fn many_more_answers_are_those_of_the_plain_graph() {
     in_threads(150..2000, check);
 }
 
+#[test]
+fn answers_about_language_tags_are_those_of_the_plain_graph() {
+    for seed in 0..60 {
+        let mut draw = Draw(fastrand::Rng::with_seed(seed), Graphs::Never);
+        let text = draw.triples() + ANCHORS + &draw.labels();
+        let nights = [chunk(&text)];
+        let closure = Metered::build(&nights, draw.0.usize(1..4), 1000).reader();
+        let [(view, queries, lines), ..] = check_exports(&closure, &nights, &text);
+        let dataset = dataset_of(&lines);
+        for _ in 0..queries {
+            let query = draw.query_of_tags();
+            let Some(mut expected) = plainly(&dataset, &query) else { continue };
+            let mut found =
+                ask(&closure, view, LIMITS, &query).unwrap_or_else(|error| panic!("{query}: {error}"));
+            expected.sort();
+            found.sort();
+            assert_eq!(found, expected, "seed {seed}: {query}\nover {text}");
+        }
+    }
+}
+
 pub fn in_threads(seeds: std::ops::Range<u64>, check: fn(u64)) {
     std::thread::scope(|scope| {
         for share in (0..8).map(|first| seeds.clone().skip(first).step_by(8)) {

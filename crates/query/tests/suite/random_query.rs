@@ -62,6 +62,35 @@ impl Draw {
         }
     }
 
+    /// Texts in languages, and those languages' tags as strings.
+    pub fn labels(&mut self) -> String {
+        self.several(16, |draw| {
+            let object = draw.one_of(&["'a'@de", "'b'@de", "'a'@en-GB", "'de'", "'en-gb'", "''"]);
+            format!("{} {} {object} .", draw.one_of(&NODES), draw.one_of(&PREDICATES[..3]))
+        })
+    }
+
+    /// A [query](Self::query) in which a tag is joined, in each way that patterns can be.
+    pub fn query_of_tags(&mut self) -> String {
+        let mut variables = VARIABLES;
+        self.0.shuffle(&mut variables);
+        let [thing, tag, ..] = variables;
+        let value =
+            self.one_of(&["LANG(?l)", "LANG(?l)", "COALESCE(LANG(?l), 'de')", "SUBSTR(LANG(?l), 1, 2)"]);
+        let tagged = format!("{{ {thing} {} ?l BIND({value} AS {tag}) }}", self.one_of(&PREDICATES[..3]));
+        let (triple, rest) =
+            (format!("{} {} {tag} .", self.node(), self.one_of(&PREDICATES[..3])), self.element(1));
+        let mut sides = [tagged, format!("{{ {triple} {rest} }}")];
+        self.0.shuffle(&mut sides);
+        let word = self.one_of(&["", "OPTIONAL", "MINUS", "UNION"]);
+        let body = format!("{{ {} {word} {} {} }}", sides[0], sides[1], self.element(1));
+        match self.0.u8(..3) {
+            0 => format!("SELECT DISTINCT {tag} {body}"),
+            1 => format!("SELECT {tag} (COUNT(*) AS ?n) {body} GROUP BY {tag}"),
+            _ => format!("SELECT ?w ?x ?y ?z {body}"),
+        }
+    }
+
     /// One of the questions about a whole graph, which are answered without reading the matches.
     pub fn count(&mut self) -> String {
         let predicate = self.one_of(&["?p", "?p", "?p", ":p", ":q", "owl:sameAs", "?s"]);

@@ -198,7 +198,9 @@ impl<'a> SrlParser<'a> {
         let holds_tag = |it: &_| is_among(&self.variables.tags, it);
         let shows = |it: &_| is_among(&self.variables.showing, it);
         let is_tag = [gives_tag(&tree, &holds_tag), shows_tag(&tree, &shows)];
-        if ignore_case_of_tags(&mut tree, &holds_tag, &shows).is_err() {
+        let mut minds_case = false;
+        ignore_case_of_tags(&mut tree, &holds_tag, &shows, &mut |_| minds_case = true);
+        if minds_case {
             self.variables.minds_case_at.get_or_insert(start.offset);
         }
         let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());

@@ -65,7 +65,7 @@ fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
     let data = version(
         ":ann a :Donor ; :consent :refused ; :age 7 ; :born 1 . :bo a :Donor ; :consent :given . :given a :Answer .
          :ann owl:sameAs :ann2 . :Donor owl:sameAs :Donor2 . :consent owl:sameAs :consent2 . :age owl:sameAs :age2 .
-         :refused owl:sameAs :refused2 . :given owl:sameAs :given2 . :Answer owl:sameAs :Answer2 . xsd:integer owl:sameAs :int .",
+         :refused owl:sameAs :refused2, :refused3 . :given owl:sameAs :given2 . :Answer owl:sameAs :Answer2 . xsd:integer owl:sameAs :int .",
     );
     let select = |pattern: &str| {
         format!(
@@ -102,6 +102,9 @@ fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
         select(r#"{ SELECT $this ?a { BIND(:refused2 AS ?a) } } FILTER EXISTS { $this :consent ?a FILTER STRENDS(STR(?a), "2") }"#),
         select(r#"{ SELECT $this (MIN(:refused2) AS ?a) {} GROUP BY $this } $this :consent ?a FILTER STRENDS(STR(?a), "2")"#),
         select(r#"{ SELECT $this (GROUP_CONCAT(STR(?a)) AS ?all) { BIND(:refused2 AS ?a) $this ?p ?a } GROUP BY $this ?a } FILTER STRENDS(?all, "2")"#),
+        select(r#"{ SELECT $this (STR(?a) AS ?text) { $this :consent :refused { BIND(:refused2 AS ?a) } UNION { BIND(:refused AS ?a) } } GROUP BY $this ?a HAVING(COUNT(*) = 2) }"#),
+        select(r#"{ SELECT $this { { SELECT DISTINCT $this ?a { $this :consent :refused { BIND(:refused2 AS ?a) } UNION { BIND(:refused AS ?a) } } } FILTER(STR(?a) != "") } GROUP BY $this HAVING(COUNT(*) = 1) }"#),
+        select(r#"{ BIND(:refused2 AS ?a) } { BIND(:refused3 AS ?a) } $this :consent ?a FILTER(STR(?a) != "")"#),
         select(r#"BIND(IRI(CONCAT(STR(:refused), "2")) AS ?a) $this :consent ?a"#),
         select(r#"$this :consent ?it FILTER(?it = IRI("http://e/refused2"))"#),
         own(":refused2", r#"BIND($never AS ?a) FILTER NOT EXISTS { $value ?p ?a FILTER STRENDS(STR(?a), "2") }"#),

@@ -37,6 +37,7 @@ pub(super) struct Compiler<'a> {
     pub sorted_as_terms: Vars,
     /// If the query has a `SERVICE`: the variables whose values make no difference outside the part that binds them.
     pub unobserved: Vars,
+    pub joined_with_tags: super::tags::Joined,
     /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
     pub relations: HashMap<(*const GraphPattern, usize), Rc<CostEstimate>>,
     /// Whether a LIMIT may stop what is being compiled. Its size has no say, since the order of rows follows from the plan.

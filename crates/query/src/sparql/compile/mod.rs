@@ -40,6 +40,7 @@ use self::statistics::Statistics;
 use super::algebra::Subtree;
 use super::budget::Budget;
 use super::dataset::DatasetIds;
+use super::evaluate::Evaluator;
 use super::plan::{CompiledQuery, QueryForm};
 use super::row::Vars;
 use crate::error::Result;
@@ -75,7 +76,15 @@ pub(super) fn compile(
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
     labels::check_searches(pattern)?;
-    let mut pattern = rewrite::rewritten(pattern)?;
+    let mut pattern = pattern.clone();
+    let (joined_with_tags, _) = tags::follow_tags(&mut pattern);
+    let mut pattern = rewrite::rewritten(pattern);
+    if let Some(pattern) = joined_with_tags.question(&pattern).filter(|_| earlier.is_none()) {
+        let question = Query::Ask { pattern, base_iri: None, dataset: dataset.clone() };
+        let program = compile(&question, closure, view, given, budget, Purpose::Run)?;
+        let evaluator = Evaluator::new(closure, budget, &program);
+        evaluator.extensible(&program.plan, &[evaluator.unit()])?;
+    }
     if let Query::Construct { template, .. } = query {
         modifiers::project_for(template, &mut pattern);
     }
@@ -100,6 +109,7 @@ pub(super) fn compile(
         is_sampling: earlier.is_some(),
         sorted_as_terms: Vars::new(),
         unobserved: Vars::new(),
+        joined_with_tags,
         names: Vec::new(),
         numbers: HashMap::new(),
         joins: 0,

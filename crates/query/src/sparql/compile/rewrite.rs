@@ -24,9 +24,8 @@ const SAMPLE_PREFIX: &str = "sample#";
 /// More stay a path, since a query may have only so many patterns.
 const ALTERNATIVES_MAX: usize = 16;
 
-pub(super) fn rewritten(pattern: &GraphPattern) -> crate::error::Result<GraphPattern> {
-    let (mut pattern, mut markers) = (pattern.clone(), Markers(0));
-    super::tags::follow_tags(&mut pattern)?;
+pub(super) fn rewritten(mut pattern: GraphPattern) -> GraphPattern {
+    let mut markers = Markers(0);
     let mut waiting = vec![(&mut pattern, false)];
     while let Some((part, is_in_exists)) = waiting.pop() {
         if let GraphPattern::Path { subject, path, object } = part
@@ -55,7 +54,7 @@ pub(super) fn rewritten(pattern: &GraphPattern) -> crate::error::Result<GraphPat
             }
         }
     }
-    Ok(pattern)
+    pattern
 }
 
 /// Adds to `triples` those that only paths part from them in `earlier`. The list of a search's arguments may be among those.

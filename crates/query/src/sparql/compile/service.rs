@@ -46,7 +46,11 @@ impl Compiler<'_> {
         let (answered, always) = (self.variables(in_scope(pattern)), self.variables(certain(pattern)));
 
         plan.decode(answered.iter().copied().chain(endpoint.variable()).collect::<Vars>());
-        let (text, certain) = (text.into(), always.iter().copied().collect());
+        // If a tag were sent, the endpoint would leave out what it has in another case.
+        let joined = Vec::from_iter(self.joined_with_tags.0.clone());
+        let beside_tags = Vec::from_iter(joined.iter().map(|(variable, it)| (self.variable(variable), *it)));
+        let certain =
+            always.iter().copied().filter(|sent| beside_tags.iter().all(|it| it.0 != *sent)).collect();
         let makes_iris = Subtree::Pattern(pattern)
             .descendants()
             .any(|(part, _)| matches!(part, Subtree::Expression(Expression::FunctionCall(Function::Iri, _))));
@@ -57,9 +61,10 @@ impl Compiler<'_> {
             silent,
             prologue,
             start,
-            text,
+            text: text.into(),
             columns,
             certain,
+            beside_tags,
             observed: Vec::from_iter(&answered - &self.unobserved),
         })));
         for known in [&mut plan.maybe, &mut plan.maybe_decoded, &mut plan.decoded] {

@@ -1,30 +1,30 @@
-//! Follows language tags through a query's variables, so that their case makes no difference where they are compared or joined.
+//! Follows language tags through a query's variables, so that the case in which they are stored decides nothing.
 //!
-//! In a join, the right side hides such a variable under another name, and a test compares the two. So no value is changed.
-//! Other text that was made from a tag has no such test, and is refused there.
+//! Only expressions are changed, so a pattern keeps its scopes and its plan. A comparison ignores a tag's case. A join compares terms as
+//! they are, so the query is refused if a variable that is joined with a tag can get a value with capitals: expressions and services
+//! check their values as they come, and a [question of its own](Joined::question) is put to the data first.
 
-use std::mem::take;
-
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, Function, GraphPattern};
-use spargebra::term::{GraphNamePattern, QuadPattern, TermPattern};
-use tessera_expression::{CompileError, gives_tag, ignore_case_of_tags, shows_tag};
+use spargebra::term::{GraphNamePattern, NamedNodePattern, QuadPattern, TermPattern};
+use tessera_expression::{CompileError, Counterpart, gives_tag, ignore_case_of_tags, shows_tag};
 
 use super::rewrite::parts_mut;
 use super::statistics::DEPTH_MAX;
-use crate::sparql::algebra::{Subtree, in_scope, operands_mut};
+use crate::sparql::algebra::{Subtree, certain, has_search, in_scope, operands_mut};
 
 type Tags = IndexSet<Variable>;
-type Followed<T> = Result<T, CompileError>;
 
 /// What the variables in some scope have to do with tags.
 #[derive(Clone, Default)]
 struct Known {
     /// Those that hold a tag wherever they are bound.
     tags: Tags,
-    /// Those whose values may depend on the case in which a tag is stored. One that was joined has the other side's value instead.
+    /// Those whose values may depend on the case in which a tag is stored.
     showing: Tags,
+    /// Those of them that may hold other text that was made from one.
+    texts: Tags,
     /// All those of the rows that are tested by some `EXISTS` around the scope.
     outer: Tags,
 }
@@ -34,6 +34,7 @@ impl Known {
         Self {
             tags: &self.tags | &other.tags,
             showing: &self.showing | &other.showing,
+            texts: &self.texts | &other.texts,
             outer: &self.outer | &other.outer,
         }
     }
@@ -41,25 +42,36 @@ impl Known {
     fn retain(&mut self, variables: &[Variable]) {
         self.tags.retain(|it| variables.contains(it));
         self.showing.retain(|it| variables.contains(it));
+        self.texts.retain(|it| variables.contains(it));
         self.outer.retain(|it| variables.contains(it));
     }
 }
 
-/// Returns the variables of its solutions whose values may depend on the case in which a tag is stored.
-pub(super) fn follow_tags(pattern: &mut GraphPattern) -> Followed<Tags> {
+/// The variables on which a tag, or text made from one, is joined.
+#[derive(Default)]
+pub(super) struct Joined(pub IndexMap<Variable, Counterpart>);
+
+/// Also returns the variables of its solutions whose values may depend on the case in which a tag is stored.
+pub(super) fn follow_tags(pattern: &mut GraphPattern) -> (Joined, Tags) {
     let is_lang =
         |(part, _)| matches!(part, Subtree::Expression(Expression::FunctionCall(Function::Lang, _)));
     let parts = || Subtree::Pattern(pattern).descendants();
     // A deeper one is about to be refused.
     if !parts().any(is_lang) || parts().any(|(_, depth)| depth > DEPTH_MAX) {
-        return Ok(Tags::new());
+        return Default::default();
     }
-    Ok(Follower { hidden: 0 }.pattern(pattern, &Known::default())?.showing)
+    let mut joined = Joined::default();
+    let showing = joined.follow(pattern, &Known::default()).showing;
+    joined.guard(pattern);
+    (joined, showing)
 }
 
 /// What an update deletes is matched with the data too.
-pub(in crate::sparql) fn check_deleted(template: &[QuadPattern], pattern: &GraphPattern) -> Followed<()> {
-    let showing = follow_tags(&mut pattern.clone())?;
+pub(in crate::sparql) fn check_deleted(
+    template: &[QuadPattern],
+    pattern: &GraphPattern,
+) -> Result<(), CompileError> {
+    let showing = follow_tags(&mut pattern.clone()).1;
     let shows = |term: &TermPattern| matches!(term, TermPattern::Variable(it) if showing.contains(it));
     let mut terms = template.iter().flat_map(|it| {
         let graph =
@@ -69,37 +81,26 @@ pub(in crate::sparql) fn check_deleted(template: &[QuadPattern], pattern: &Graph
     if terms.any(|it| shows(&it)) { Err(CompileError::CaseOfTag) } else { Ok(()) }
 }
 
-struct Follower {
-    /// How many variables have been made up.
-    hidden: usize,
-}
-
-/// A variable that two sides share, and that holds a tag on just one of them.
-struct Shared {
-    variable: Variable,
-    /// Its name on the right side.
-    hidden: Variable,
-    is_tag_on_left: bool,
-}
-
-impl Follower {
+impl Joined {
     /// `outer` is known of the row that an `EXISTS` around it tests.
-    fn pattern(&mut self, pattern: &mut GraphPattern, outer: &Known) -> Followed<Known> {
+    fn follow(&mut self, pattern: &mut GraphPattern, outer: &Known) -> Known {
         use GraphPattern::*;
         let mut outer = outer.clone();
         if let Project { variables, .. } = pattern {
             outer.retain(variables);
         }
-        let mut inner = parts_mut(pattern).0.into_iter().map(|it| self.pattern(it, &outer));
-        let mut next = || inner.next().transpose().map(Option::unwrap_or_default);
-        let (mut known, of_right) = (next()?, next()?);
+        let mut inner = parts_mut(pattern).0.into_iter().map(|it| self.follow(it, &outer));
+        let (mut known, of_right) = (inner.next().unwrap_or_default(), inner.next().unwrap_or_default());
         drop(inner);
         let seen = known.with(&of_right).with(&outer);
         let holds_tag = |variable: &Variable| seen.tags.contains(variable);
         let shows = |variable: &Variable| seen.showing.contains(variable);
         let mut note = |variable: &Variable, expression, is_whole: bool| {
-            known.tags.extend((is_whole && gives_tag(expression, &holds_tag)).then(|| variable.clone()));
-            known.showing.extend(shows_tag(expression, &shows).then(|| variable.clone()));
+            let (is_tag, is_shown) =
+                (is_whole && gives_tag(expression, &holds_tag), shows_tag(expression, &shows));
+            known.tags.extend(is_tag.then(|| variable.clone()));
+            known.showing.extend(is_shown.then(|| variable.clone()));
+            known.texts.extend((is_shown && !is_tag).then(|| variable.clone()));
         };
         match &*pattern {
             Extend { variable, expression, .. } => note(variable, expression, true),
@@ -126,142 +127,139 @@ impl Follower {
         };
         let tested = Known { outer: &scope | &outer.outer, ..seen.clone() };
         for expression in parts_mut(pattern).1 {
-            self.in_exists(expression, &tested)?;
-            ignore_case_of_tags(expression, &holds_tag, &shows)?;
+            self.follow_into_exists(expression, &tested);
+            ignore_case_of_tags(expression, &holds_tag, &shows, &mut |it| Counterpart::Text.guard(it));
         }
-        let shared = match pattern {
-            Union { left, right } => {
-                let plain =
-                    &(&owned(in_scope(left)) - &known.tags) | &(&owned(in_scope(right)) - &of_right.tags);
-                let both = known.with(&of_right);
-                return Ok(Known { tags: &both.tags - &plain, ..both });
-            }
-            Minus { left, right } => {
-                let mut other_case = (**right).clone();
-                let scope = owned(in_scope(left));
-                // A test could not stand in for a variable of the outer row, since it does not count as shared.
-                let has_tag = |it| outer.showing.contains(it) || of_right.showing.contains(it);
-                if in_scope(right)
-                    .into_iter()
-                    .any(|it| has_tag(it) && outer.outer.contains(it) && !scope.contains(it))
-                {
-                    return Err(CompileError::CaseOfTag);
-                }
-                let shared = self.hide(&mut other_case, (&scope, &known), &of_right)?;
-                if !shared.is_empty() {
-                    let test = exists(other_case, shared.iter().map(Shared::is_equal));
-                    *pattern = Filter { inner: take(pattern).into(), expr: Expression::Not(test.into()) };
-                }
-                return Ok(known);
-            }
-            Join { left, right } | LeftJoin { left, right, .. } => {
-                self.hide(right, (&owned(in_scope(left)), &known), &of_right)?
-            }
-            _ => Vec::new(),
+        // Within an `EXISTS`, whatever binds a variable of the tested row is joined with that.
+        self.note_join((&outer.outer, &outer), (&owned(in_scope(pattern)), &known));
+        let (Union { left, right }
+        | Minus { left, right }
+        | Join { left, right }
+        | LeftJoin { left, right, .. }) = &*pattern
+        else {
+            return known;
         };
-        for it in &shared {
-            match pattern {
-                LeftJoin { expression, .. } => {
-                    *expression = all(expression.take().into_iter().chain([it.agrees()]))
-                }
-                _ => *pattern = Filter { inner: take(pattern).into(), expr: it.agrees() },
-            }
-        }
+        let (on_left, on_right) = (owned(in_scope(left)), owned(in_scope(right)));
         let mut both = known.with(&of_right);
-        if matches!(pattern, Filter { .. }) {
-            both.showing.retain(|variable| shared.iter().all(|it| it.variable != *variable));
+        if matches!(pattern, Union { .. }) {
+            both.tags = &both.tags - &(&(&on_left - &known.tags) | &(&on_right - &of_right.tags));
+            return both;
         }
-        // The variable keeps the value that was not computed, which the data may have.
-        for Shared { variable, hidden, is_tag_on_left } in shared {
-            let mut choices = vec![variable.clone().into(), hidden.into()];
-            choices.rotate_left(is_tag_on_left.into());
-            let expression = self.put_aside(pattern, &variable, Expression::Coalesce(choices)).into();
-            *pattern = Extend { inner: take(pattern).into(), variable, expression };
+        self.note_join((&on_left, &known), (&on_right, &of_right));
+        // Such a variable has a value that was not made from a tag.
+        let mut given = &owned(certain(left)) - &known.showing;
+        match pattern {
+            Minus { .. } => return known,
+            Join { .. } => given.extend(&owned(certain(right)) - &of_right.showing),
+            _ => {}
         }
-        Ok(both)
-    }
-
-    fn new_variable(&mut self) -> Variable {
-        self.hidden += 1;
-        Variable::new_unchecked(format!("tag#{}", self.hidden))
+        both.showing = &both.showing - &given;
+        both
     }
 
     /// Follows them into each `EXISTS` of an expression, of whose rows so much is `known`.
-    fn in_exists(&mut self, expression: &mut Expression, known: &Known) -> Followed<()> {
-        operands_mut(expression).into_iter().try_for_each(|it| self.in_exists(it, known))?;
+    fn follow_into_exists(&mut self, expression: &mut Expression, known: &Known) {
+        operands_mut(expression).into_iter().for_each(|it| self.follow_into_exists(it, known));
         if let Expression::Exists(pattern) = expression {
-            let own = self.pattern(pattern, known)?;
-            let shared = self.hide(pattern, (&known.outer, known), &own)?;
-            *expression = exists(take(pattern), shared.iter().map(Shared::agrees));
+            self.follow(pattern, known);
         }
-        Ok(())
     }
 
-    /// Has `right` hide the variables that it [shares](Shared) with a side that has those in `scope`.
-    fn hide(
-        &mut self,
-        right: &mut GraphPattern,
-        (scope, of_left): (&Tags, &Known),
-        of_right: &Known,
-    ) -> Followed<Vec<Shared>> {
-        let mut variables = &owned(in_scope(right)) & scope;
-        let is_text = |it: &Variable, side: &Known| side.showing.contains(it) && !side.tags.contains(it);
-        if variables.iter().any(|it| is_text(it, of_left) || is_text(it, of_right)) {
-            return Err(CompileError::CaseOfTag);
+    /// Each side comes with the variables in its scope.
+    fn note_join(&mut self, one: (&Tags, &Known), other: (&Tags, &Known)) {
+        for variable in one.0.intersection(other.0) {
+            for side in [one.1, other.1].into_iter().filter(|it| it.showing.contains(variable)) {
+                let counterpart =
+                    if side.texts.contains(variable) { Counterpart::Text } else { Counterpart::Tag };
+                let noted = self.0.entry(variable.clone()).or_insert(counterpart);
+                *noted = counterpart.max(*noted);
+            }
         }
-        variables.retain(|it| of_left.tags.contains(it) != of_right.tags.contains(it));
-        let hide = |variable: Variable| Shared {
-            hidden: self.put_aside(right, &variable, variable.clone().into()),
-            is_tag_on_left: of_left.tags.contains(&variable),
-            variable,
-        };
-        Ok(variables.into_iter().map(hide).collect())
     }
 
-    /// Has `pattern` bind a new variable to `expression`, and no longer bind `variable`.
-    fn put_aside(
-        &mut self,
-        pattern: &mut GraphPattern,
-        variable: &Variable,
-        expression: Expression,
-    ) -> Variable {
-        let new = self.new_variable();
-        let inner = GraphPattern::Extend { inner: take(pattern).into(), variable: new.clone(), expression };
-        // Within an `EXISTS`, a subquery sees only those of the row's variables that it selects.
-        let mut variables = owned(&in_scope(&inner) | &Subtree::Pattern(&inner).mentioned());
-        variables.shift_remove(variable);
-        *pattern = GraphPattern::Project { inner: inner.into(), variables: variables.into_iter().collect() };
-        new
+    /// Has every expression that gives one of them its value check that.
+    fn guard(&self, pattern: &mut GraphPattern) {
+        // The parser binds the results of aggregates and computed keys in this way too.
+        if let GraphPattern::Extend { variable, expression, .. } = pattern
+            && let Some(counterpart) = self.0.get(variable)
+            && !matches!(expression, Expression::FunctionCall(Function::Lang, _))
+        {
+            counterpart.guard(expression);
+        }
+        let (mut patterns, mut expressions) = parts_mut(pattern);
+        while let Some(expression) = expressions.pop() {
+            match expression {
+                Expression::Exists(pattern) => patterns.push(pattern),
+                other => expressions.extend(operands_mut(other)),
+            }
+        }
+        patterns.into_iter().for_each(|it| self.guard(it));
+    }
+
+    /// A pattern that has no solution, and fails if a triple pattern, path, graph name or `VALUES` of `pattern` can give one of them capitals.
+    pub fn question(&self, pattern: &GraphPattern) -> Option<GraphPattern> {
+        let mut binders = Vec::new();
+        if !self.0.is_empty() {
+            list_binders(Subtree::Pattern(pattern), None, &mut binders);
+        }
+        let questions = binders.iter().flat_map(|binder| {
+            self.0.iter().filter(|(variable, counterpart)| may_give(binder, variable, **counterpart)).map(
+                |(variable, counterpart)| {
+                    let mut checked = Expression::from(variable.clone());
+                    counterpart.guard(&mut checked);
+                    let is_same = Expression::SameTerm(checked.into(), Box::new(variable.clone().into()));
+                    GraphPattern::Filter {
+                        expr: Expression::Not(is_same.into()),
+                        inner: binder.clone().into(),
+                    }
+                },
+            )
+        });
+        questions.reduce(|left, right| GraphPattern::Union { left: left.into(), right: right.into() })
     }
 }
 
-impl Shared {
-    fn is_equal(&self) -> Expression {
-        let [one, other] = [&self.variable, &self.hidden].map(|it| Box::new(it.clone().into()));
-        let mut test = Expression::SameTerm(one, other);
-        ignore_case_of_tags(&mut test, &|_| true, &|_| true).expect("both are tags");
-        test
-    }
+/// Lists the smallest patterns within `part` that take values from the data or from `VALUES`, each within its `graph`.
+fn list_binders<'a>(
+    part: Subtree<'a>,
+    mut graph: Option<&'a NamedNodePattern>,
+    binders: &mut Vec<GraphPattern>,
+) {
+    use GraphPattern::*;
+    let own = match part {
+        Subtree::Pattern(Bgp { patterns }) if !has_search(patterns) => {
+            patterns.iter().map(|it| Bgp { patterns: vec![it.clone()] }).collect()
+        }
+        Subtree::Pattern(leaf @ (Bgp { .. } | Path { .. })) => vec![leaf.clone()],
+        Subtree::Pattern(values @ Values { .. }) => return binders.push(values.clone()),
+        Subtree::Pattern(Graph { name, .. }) => {
+            graph = Some(name);
+            vec![GraphPattern::default()]
+        }
+        _ => Vec::new(),
+    };
+    binders.extend(own.into_iter().map(|it| match graph {
+        Some(name) => Graph { name: name.clone(), inner: it.into() },
+        None => it,
+    }));
+    part.children().into_iter().for_each(|it| list_binders(it, graph, binders));
+}
 
-    /// Also if either is unbound.
-    fn agrees(&self) -> Expression {
-        Expression::Coalesce(vec![self.is_equal(), oxrdf::Literal::from(true).into()])
+/// Whether `binder` can give `variable` a value that might be meant for its `counterpart`. Only an object can be a string.
+fn may_give(binder: &GraphPattern, variable: &Variable, counterpart: Counterpart) -> bool {
+    match binder {
+        GraphPattern::Graph { inner, .. } if counterpart == Counterpart::Tag => {
+            may_give(inner, variable, counterpart)
+        }
+        GraphPattern::Bgp { patterns } if counterpart == Counterpart::Tag => patterns
+            .iter()
+            .any(|it| matches!(&it.object, TermPattern::Variable(object) if object == variable)),
+        _ => in_scope(binder).contains(variable),
     }
 }
 
 fn owned(variables: IndexSet<&Variable>) -> Tags {
     variables.into_iter().cloned().collect()
-}
-
-fn all(tests: impl Iterator<Item = Expression>) -> Option<Expression> {
-    tests.reduce(|one, other| Expression::And(one.into(), other.into()))
-}
-
-fn exists(pattern: GraphPattern, tests: impl Iterator<Item = Expression>) -> Expression {
-    Expression::Exists(Box::new(match all(tests) {
-        Some(expr) => GraphPattern::Filter { expr, inner: pattern.into() },
-        None => pattern,
-    }))
 }
 
 #[test]

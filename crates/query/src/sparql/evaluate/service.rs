@@ -96,6 +96,9 @@ impl<'a> Evaluator<'a> {
         };
         for (values, rows) in batch {
             for solution in answer.solutions.get(values).into_iter().flatten() {
+                for (variable, counterpart) in &service.beside_tags {
+                    solution.values[*variable].term().map_or(Ok(()), |it| counterpart.check(&it.value()))?;
+                }
                 for mut row in rows.iter().cloned() {
                     if row.values.iter_mut().zip(&solution.values).all(|(value, other)| value.narrow(other)) {
                         out.push(row)?;

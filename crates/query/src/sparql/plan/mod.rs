@@ -353,6 +353,8 @@ pub(super) struct Service {
     pub columns: Vec<(String, Var)>,
     /// Those that each solution must bind. The values that a row has for them go with the pattern.
     pub certain: Vec<Var>,
+    /// Those that are joined with a language tag, and so may have no capitals.
+    pub beside_tags: Vec<(Var, tessera_expression::Counterpart)>,
     /// Those whose values the rest of the query may look at.
     pub observed: Vec<Var>,
 }

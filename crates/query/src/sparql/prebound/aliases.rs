@@ -1,7 +1,8 @@
 //! Lets a query use any name of a thing on the canonical form, which has the thing's triples under one name.
 //!
 //! An IRI stands for its thing where it is matched, joined, grouped or tested for equality. As text and as a datatype it is what was
-//! written. So each variable holds the canonical name, and one that may have been given another has a second variable for that *spelling*.
+//! written. So each variable holds the canonical name, and one that may have been given another has further variables for that *spelling*.
+//! Each place that binds it has its own, so that no join compares spellings. A group takes any of its members' spellings.
 
 use std::collections::{HashMap, HashSet};
 use std::mem::{replace, take};
@@ -22,11 +23,12 @@ pub(super) fn resolved(
     parameters: HashMap<Variable, NamedNode>,
     rename: &mut dyn FnMut(&mut NamedNode),
 ) -> GraphPattern {
-    let (given, datatypes, read) = Default::default();
-    let mut resolver = Resolver { parameters, rename, given, datatypes, read };
+    let (given, datatypes, read, places) = Default::default();
+    let mut resolver = Resolver { parameters, rename, given, datatypes, read, places };
     // What is learnt of a variable in one place decides how it is treated in others.
     loop {
         let (known, mut pattern) = (resolver.known(), pattern.clone());
+        resolver.places.clear();
         resolver.pattern(&mut pattern, false);
         if resolver.known() == known {
             return pattern;
@@ -41,12 +43,19 @@ struct Resolver<'a> {
     given: HashSet<Variable>,
     /// Those of them that may get the datatype of a literal.
     datatypes: HashSet<Variable>,
-    /// Those of them whose spelling is read.
-    read: HashSet<Variable>,
+    /// Those of them whose spelling is read, each with the number of places that bind a spelling for it.
+    read: HashMap<Variable, usize>,
+    /// How many of those places this pass has come to.
+    places: HashMap<Variable, usize>,
 }
 
 /// No query can name it. It is bound only where it differs from the variable.
-fn spelling(variable: &Variable) -> Variable {
+fn spelling(variable: &Variable, place: usize) -> Variable {
+    Variable::new_unchecked(format!("spelling#{place}#{}", variable.as_str()))
+}
+
+/// For the spelling that an aggregate chooses.
+fn chosen_spelling(variable: &Variable) -> Variable {
     Variable::new_unchecked(format!("spelling#{}", variable.as_str()))
 }
 
@@ -65,7 +74,7 @@ fn canonical_name(expression: Expression) -> Expression {
 
 impl Resolver<'_> {
     fn known(&self) -> usize {
-        self.given.len() + self.datatypes.len() + self.read.len()
+        self.given.len() + self.datatypes.len() + self.read.len() + self.read.values().sum::<usize>()
     }
 
     fn is_given(&self, expression: &Expression) -> bool {
@@ -88,7 +97,7 @@ impl Resolver<'_> {
         let is_given = self.is_given(value);
         self.given.extend(is_given.then(|| variable.clone()));
         self.datatypes.extend(self.is_datatype(value).then(|| variable.clone()));
-        is_given && self.read.contains(variable)
+        is_given && self.read.contains_key(variable)
     }
 
     fn pattern(&mut self, pattern: &mut GraphPattern, is_subquery: bool) {
@@ -115,13 +124,21 @@ impl Resolver<'_> {
                 self.as_thing(expression);
                 if is_kept {
                     self.as_written(&mut written);
-                    keep_spelling(pattern, &variable, written);
+                    self.keep_spelling(pattern, &variable, written);
                 }
             }
-            GraphPattern::Project { variables, .. } if is_subquery => self.add_spellings(variables),
+            GraphPattern::Project { variables, .. } if is_subquery => {
+                variables.extend(Vec::from_iter(variables.iter().flat_map(|it| self.spellings(it))));
+            }
+            GraphPattern::Distinct { inner } if is_subquery => {
+                if let GraphPattern::Project { inner, variables } = &mut **inner {
+                    self.leave_one_spelling(inner, variables);
+                }
+            }
             GraphPattern::Group { variables, aggregates, .. } => {
-                self.add_spellings(variables);
+                let keys = variables.clone();
                 let chosen = Vec::from_iter(aggregates.iter_mut().filter_map(|it| self.aggregate(it)));
+                self.sample_spellings(pattern, &keys);
                 for (variable, written) in chosen {
                     let expression = canonical_name(written.clone().into());
                     *pattern = GraphPattern::Extend {
@@ -129,15 +146,65 @@ impl Resolver<'_> {
                         variable: variable.clone(),
                         expression,
                     };
-                    keep_spelling(pattern, &variable, written.into());
+                    self.keep_spelling(pattern, &variable, written.into());
                 }
             }
             _ => parts_mut(pattern).1.into_iter().for_each(|it| self.as_written(it)),
         }
     }
 
-    fn add_spellings(&self, variables: &mut Vec<Variable>) {
-        variables.extend(Vec::from_iter(variables.iter().filter(|it| self.read.contains(*it)).map(spelling)));
+    fn spellings(&self, variable: &Variable) -> Vec<Variable> {
+        (0..self.read.get(variable).copied().unwrap_or(0)).map(|place| spelling(variable, place)).collect()
+    }
+
+    /// The value of `variable`, as it was written.
+    fn written(&self, variable: &Variable) -> Expression {
+        let choices = self.spellings(variable).into_iter().chain([variable.clone()]);
+        Expression::Coalesce(choices.map(Expression::from).collect())
+    }
+
+    /// Has `group` bind a spelling for each of its `keys` that has any.
+    fn sample_spellings(&mut self, group: &mut GraphPattern, keys: &[Variable]) {
+        let GraphPattern::Group { aggregates, .. } = group else { unreachable!("it is a group") };
+        let spelt = Vec::from_iter(keys.iter().filter(|it| self.read.contains_key(*it)));
+        aggregates.extend(spelt.iter().map(|key| {
+            let sample = AggregateExpression::FunctionCall {
+                name: AggregateFunction::Sample,
+                expr: self.written(key),
+                distinct: false,
+            };
+            (chosen_spelling(key), sample)
+        }));
+        spelt.into_iter().for_each(|key| self.keep_spelling(group, key, chosen_spelling(key).into()));
+    }
+
+    /// For a `DISTINCT` of the `selected` variables of `rows`. If those are ordered, they keep their order and lose their spellings.
+    fn leave_one_spelling(&mut self, rows: &mut GraphPattern, selected: &mut Vec<Variable>) {
+        let spellings = Vec::from_iter(selected.iter().flat_map(|it| self.spellings(it)));
+        let keys = Vec::from_iter(selected.iter().filter(|it| !spellings.contains(it)).cloned());
+        if matches!(rows, GraphPattern::OrderBy { .. }) {
+            *selected = keys;
+        } else if keys.iter().any(|it| self.read.contains_key(it)) {
+            let inner = GraphPattern::Project { inner: take(rows).into(), variables: selected.clone() };
+            *rows =
+                GraphPattern::Group { inner: inner.into(), variables: keys.clone(), aggregates: Vec::new() };
+            self.sample_spellings(rows, &keys);
+        }
+    }
+
+    /// Binds a spelling of `variable` after `pattern`, unless what was `written` is the canonical name.
+    fn keep_spelling(&mut self, pattern: &mut GraphPattern, variable: &Variable, written: Expression) {
+        let places = self.places.entry(variable.clone()).or_default();
+        *places += 1;
+        self.read.entry(variable.clone()).and_modify(|known| *known = (*known).max(*places));
+        let is_same = Expression::SameTerm(Box::new(written.clone()), Box::new(variable.clone().into()));
+        let expression =
+            Expression::If(is_same.into(), Box::new(Expression::Coalesce(Vec::new())), written.into());
+        *pattern = GraphPattern::Extend {
+            inner: take(pattern).into(),
+            variable: spelling(variable, *places - 1),
+            expression,
+        };
     }
 
     /// If it chooses a value whose spelling must be kept, it comes to choose that spelling. Its old and its new variable are then returned.
@@ -153,7 +220,7 @@ impl Resolver<'_> {
         } else {
             self.as_thing(expr)
         }
-        let written = is_kept.then(|| spelling(&spelling(output)))?;
+        let written = is_kept.then(|| chosen_spelling(output))?;
         Some((replace(output, written.clone()), written))
     }
 
@@ -207,8 +274,8 @@ impl Resolver<'_> {
                 *expression = iri.clone().into()
             }
             Expression::Variable(it) if self.given.contains(it) => {
-                self.read.insert(it.clone());
-                *expression = Expression::Coalesce(vec![spelling(it).into(), it.clone().into()]);
+                self.read.entry(it.clone()).or_default();
+                *expression = self.written(it);
             }
             Expression::Exists(pattern) => self.pattern(pattern, true),
             Expression::Equal(..) | Expression::SameTerm(..) | Expression::In(..) => {
@@ -223,12 +290,4 @@ impl Resolver<'_> {
             _ => operands_mut(expression).into_iter().for_each(|it| self.as_written(it)),
         }
     }
-}
-
-/// Binds the spelling of `variable` after `pattern`, unless what was `written` is the canonical name.
-fn keep_spelling(pattern: &mut GraphPattern, variable: &Variable, written: Expression) {
-    let is_same = Expression::SameTerm(Box::new(written.clone()), Box::new(variable.clone().into()));
-    let expression =
-        Expression::If(is_same.into(), Box::new(Expression::Coalesce(Vec::new())), written.into());
-    *pattern = GraphPattern::Extend { inner: take(pattern).into(), variable: spelling(variable), expression };
 }
