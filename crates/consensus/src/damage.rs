@@ -2,15 +2,7 @@
 
 use std::io;
 
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-
-/// Whether an error says nothing about the disk or its files, as when the process is short of descriptors.
-pub fn is_passing(error: &io::Error) -> bool {
-    let passing =
-        [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS, Errno::INTR, Errno::AGAIN, Errno::TIMEDOUT];
-    Errno::from_io_error(error).is_some_and(|errno| passing.contains(&errno))
-}
 
 /// A file that was found damaged.
 #[derive(Clone, Debug, Serialize, Deserialize)]

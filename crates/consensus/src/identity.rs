@@ -9,7 +9,7 @@ use tessera_disk as disk;
 
 use crate::recovery::Epoch;
 use crate::system::random;
-use crate::{checked, is_passing, record_file};
+use crate::{checked, record_file};
 
 /// Kept twice, so that one flipped bit does not turn a full disk into an unknown one.
 const FILES: [&str; 2] = ["identity", "identity.copy"];
@@ -32,14 +32,27 @@ pub struct Identity {
 impl Identity {
     pub fn load_or_create(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        for name in FILES {
-            let bytes = record_file::read_uncached(&dir.join(name));
+        let mut unread = Ok(());
+        for path in FILES.map(|name| dir.join(name)) {
+            let bytes = record_file::read_uncached(&path);
             match bytes.and_then(|bytes| checked::decode::<Self>(&bytes, tessera_legacy::identity)) {
-                Err(error)
-                    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {}
+                Err(error) if let Some(fault) = disk::Fault::of(&error) => {
+                    if !matches!(fault, disk::Fault::Missing | disk::Fault::Wrong) {
+                        unread = Err(io::Error::new(
+                            error.kind(),
+                            format!("cannot read {}: {error}", path.display()),
+                        ));
+                    }
+                    // The copy is written second, so it may be the older one.
+                    if fault == disk::Fault::Passing {
+                        break;
+                    }
+                }
                 loaded => return loaded.inspect(|identity| identity.convert_files(dir)),
             }
         }
+        // A new identity would take the place of one that may be sound.
+        unread?;
         let identity = Self { disk: random(), ..Self::default() };
         identity.save(dir)?;
         disk::sync_folder(&dir.join(".."))?;
@@ -61,7 +74,7 @@ impl Identity {
         let expected = checked::encode(self);
         FILES.iter().any(|name| {
             record_file::read_uncached(&dir.join(name))
-                .map_or_else(|error| !is_passing(&error), |it| it != expected)
+                .map_or_else(|error| !disk::is_passing(&error), |it| it != expected)
         })
     }
 

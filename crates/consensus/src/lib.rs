@@ -59,7 +59,7 @@ mod turns;
 
 pub use calls::addressee;
 pub use config::Config;
-pub use damage::{Damage, ScrubReport, is_passing};
+pub use damage::{Damage, ScrubReport};
 pub use error::Error;
 pub use guards::{GuardCheck, after_cancellation, guarded, last_cancellation, these_guards, with_run};
 pub use handle::Status;

@@ -36,7 +36,7 @@ impl RecordFile {
             tessera_failpoints::failpoint("history-before-rename");
         }
         tessera_failpoints::failpoint("catalog-before-rename");
-        disk::watched(|| fs::rename(draft, path))?;
+        disk::watched(|| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
         disk::sync_folder(path.parent().expect("the file is in a directory"))?;
         Ok(created)
     }
@@ -81,7 +81,7 @@ impl RecordFile {
                 (named.ino(), named.len()) == (open.ino(), self.bytes) && hash.digest() == self.hash.digest(),
             )
         };
-        check().unwrap_or_else(|error| crate::is_passing(&error))
+        check().unwrap_or_else(|error| disk::is_passing(&error))
     }
 }
 
@@ -119,4 +119,14 @@ fn every_flipped_bit_is_noticed_and_costs_at_most_two_records() {
         let left = Vec::from_iter(read().into_iter().flatten());
         assert!(left.len() >= 3 && left.iter().all(|record| records.contains(record)), "{bit}: {left:?}");
     }
+}
+
+/// No purge would find it there.
+#[test]
+fn a_file_that_cannot_get_its_name_is_not_left_under_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("log");
+    fs::create_dir(&path).unwrap();
+    assert!(RecordFile::create(&path, &["Ann"]).is_err());
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }

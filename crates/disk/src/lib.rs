@@ -5,6 +5,7 @@
 //! seconds, so that a process that was paused does not blame its disk.
 
 mod direct;
+mod fault;
 mod hurry;
 mod mapped;
 mod watch;
@@ -29,6 +30,7 @@ use std::{
 use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fcntl_setfl, linkat};
 
 pub use self::direct::{read_around_cache, write_around_cache};
+pub use self::fault::{Fault, is_damage, is_passing};
 pub use self::hurry::without_waiting;
 pub use self::mapped::{Mapped, has_slept};
 pub use self::watch::Watch;

@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use tessera_disk as disk;
 use tessera_release::{DATA_FORMAT, DATA_FORMATS_OPENED, FIRST_DATA_FORMAT};
 
-use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
+use crate::files::{FOLDERS, FOLDERS_WITH_COPIES};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -34,21 +34,23 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
         locked => locked?,
     }
     let mut found = Vec::new();
-    file.read_to_end(&mut found)?;
+    match file.read_to_end(&mut found) {
+        Err(error) if !disk::is_damage(&error) => return Err(error).context("cannot read the file FORMAT"),
+        _ => {}
+    }
     let found = String::from_utf8_lossy(&found);
     match number_of(&found) {
         Some(DATA_FORMAT) => {}
-        // New, or torn by a power loss. Everything else here is checked when it is read.
-        None => shut_out_earlier_releases(&file)?,
-        Some(earlier) if DATA_FORMATS_OPENED.contains(&earlier) => {
+        Some(other) if !DATA_FORMATS_OPENED.contains(&other) => {
+            let (found, way_on) = (found.trim_end(), way_on(other));
+            bail!("it holds {found:?}, but this build reads \"{FORMAT_PREFIX}{DATA_FORMAT}\". {way_on}")
+        }
+        // Of an earlier release, new, torn by a power loss, or unreadable. Everything else here is checked when it is read.
+        _ => {
             // Once that release is shut out, it can no longer fold its log.
             tessera_consensus::check_logs(&directory.join(CATALOG))
                 .context("nothing in it has been changed")?;
             shut_out_earlier_releases(&file)?
-        }
-        Some(other) => {
-            let (found, way_on) = (found.trim_end(), way_on(other));
-            bail!("it holds {found:?}, but this build reads \"{FORMAT_PREFIX}{DATA_FORMAT}\". {way_on}")
         }
     }
     set_aside_misplaced(directory)?;
@@ -151,7 +153,7 @@ pub async fn until_lost(directory: &Path, claim: &File) -> io::Error {
             Ok(found) if Some((found.dev(), found.ino())) != claimed => {
                 return io::Error::other("it was replaced");
             }
-            Err(error) if is_damage(&error) => return error,
+            Err(error) if disk::is_damage(&error) => return error,
             // Running out of descriptors, say, is no fault of the disk.
             _ => {}
         }

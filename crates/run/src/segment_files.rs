@@ -9,12 +9,12 @@ pub(crate) fn stage(store: &FileStore, id: FileId, segment: &Segment) -> Result<
     store.stage_segment(id, segment)
 }
 
-/// A segment that turned out to be corrupt is set aside, so that a good copy is fetched.
+/// A segment that turned out to be corrupt or unreadable is set aside, so that a good copy is fetched.
 pub(crate) fn file_error(store: &FileStore, error: &tessera_store::Error) -> FileError {
     if let tessera_store::Error::Corrupt { path, .. } = error
         && let Some(id) = path.file_name().and_then(|name| name.to_str()?.parse().ok())
     {
         return store.discard_corrupt(id);
     }
-    FileError::Io(error.to_string())
+    store.judge_segment(error)
 }

@@ -351,7 +351,6 @@ impl Catalog {
         self.publish_purge_of_drafts(through);
         self.inputs.purge = None;
         self.settings.tags().clone().keys().filter(|_| !keeps_tags).for_each(|tag| self.forget_tag(tag, 0));
-        self.keep_only_clean_tags();
         let before = (found.unwrap_or(version)..version - 1).rev();
         let before = Vec::from_iter(before.map_while(|since| self.step_from(since)));
         self.drop_all_before(version);

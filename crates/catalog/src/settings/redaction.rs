@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ClosureFiles, JobId, Preview, Refusal, scratch_draft};
+use crate::{Catalog, ClosureFiles, FileId, JobId, Preview, Refusal, scratch_draft};
 
 /// What is known of a preview that stands for its tagged base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,12 +56,27 @@ impl Catalog {
         self.settings.tags.values().filter(|it| **it > 0).map(|it| self.closure_for_tag(*it))
     }
 
-    /// One that the running purge is to keep. One that has lost a segment for good goes with the purge, and its tag is lost.
+    /// Whether a tag reads this file, of its version or of a dataset.
+    pub fn is_kept_for_tag(&self, id: FileId) -> bool {
+        let tagged = || self.settings.tags.values();
+        let of_datasets = self
+            .runs
+            .datasets()
+            .values()
+            .flat_map(|it| tagged().filter_map(|version| it.number_in(*version)));
+        self.tagged_closures().chain(of_datasets).filter_map(|it| self.kept_closure(it)).any(|closure| {
+            closure
+                .partitions
+                .iter()
+                .flatten()
+                .chain(closure.bundles.iter().map(|it| &it.label.id))
+                .any(|it| *it == id)
+        })
+    }
+
+    /// One that the running purge is to keep. If it has lost a segment, the purge [fails](Self::why_purge_is_stuck).
     pub(crate) fn tagged_closure_to_clean(&self) -> Option<u64> {
-        let is_due = |number: &u64| {
-            !self.for_tag(*number).is_clean
-                && self.kept_closure(*number).is_some_and(|it| !self.is_beyond_repair(it))
-        };
+        let is_due = |number: &u64| !self.for_tag(*number).is_clean;
         self.tagged_closures()
             .take_while(|_| self.inputs.purge().as_ref().is_some_and(|it| it.keeps_tags))
             .find(is_due)
@@ -91,7 +106,7 @@ impl Catalog {
     /// version, and to go on would lose the tag.
     pub(crate) fn why_purge_is_stuck(&self) -> Option<Refusal> {
         let next = self.closure_to_clean().filter(|it| it.is_for_tag)?.closure;
-        self.kept_closure(next).filter(|it| self.is_lost(it))?;
+        self.kept_closure(next).is_none_or(|it| self.is_lost(it)).then_some(())?;
         self.tags_whose_closure(|it| it == next).map(Refusal::TagsUnreadable)
     }
 
@@ -136,11 +151,5 @@ impl Catalog {
         let for_tag = Some(ForTag { is_redacted: true, is_clean: false });
         self.add_for_tag(Preview { base, record, files, for_tag, ..Preview::default() });
         self.finish(job).map(drop)
-    }
-
-    /// For a purge that publishes. The other tags are lost.
-    pub(crate) fn keep_only_clean_tags(&mut self) {
-        let is_clean = |version| version == 0 || self.for_tag(self.closure_for_tag(version)).is_clean;
-        self.settings.tags = self.settings.tags.clone().into_iter().filter(|(_, it)| is_clean(*it)).collect();
     }
 }

@@ -32,6 +32,7 @@ mod sealed;
 mod sent_chunks;
 mod slow_clients;
 mod two_zones;
+mod unreadable;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;

@@ -5,10 +5,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use super::disk;
+use crate::record_file;
 use crate::recovery::Epoch;
 use crate::replica::Replica;
 use crate::system::random;
-use crate::{is_passing, record_file};
 
 /// What a node knows of its logs. Whoever starts or stops an instance holds its lock throughout.
 pub struct InstanceLogs {
@@ -88,7 +88,7 @@ pub fn scrub_earlier_log(
     for path in &files {
         match disk::load(path) {
             Ok(Some(log)) if (log.epoch, log.applied) >= (earlier.epoch, earlier.applied) => return Ok(None),
-            Err(error) if is_passing(&error) => return Err(error),
+            Err(error) if tessera_disk::is_passing(&error) => return Err(error),
             _ => {}
         }
     }

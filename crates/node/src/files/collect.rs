@@ -21,7 +21,6 @@ use std::{fs, io};
 use tessera_catalog::{Catalog, Content, Event, FileId, JobId, NodeId};
 use tessera_disk as disk;
 
-use super::damage::is_damage;
 use super::store::{DAMAGED, FILES, UNCLAIMED, remove_if_present};
 use super::stored::{may_be_chunk, read_trailer};
 use super::{FileError, FileStore, between_listings};
@@ -196,7 +195,9 @@ impl FileStore {
                 let has_trailer = match disk::open(&path).and_then(|file| read_trailer(id, &file)) {
                     Ok(Some((_, cluster))) if cluster == catalog.cluster => true,
                     Ok(None) => false,
-                    Err(error) if is_damage(&error) && error.kind() != io::ErrorKind::PermissionDenied => {
+                    Err(error)
+                        if disk::is_damage(&error) && error.kind() != io::ErrorKind::PermissionDenied =>
+                    {
                         false
                     }
                     _ => return None,

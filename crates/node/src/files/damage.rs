@@ -9,18 +9,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use tessera_catalog::{Catalog, FileId, Label};
-use tessera_consensus::is_passing;
-use tessera_disk as disk;
+use tessera_disk::{self as disk, is_damage};
 
 use super::store::{DAMAGED, FILES, remove_if_present};
 use super::stored::{has_content, read_trailer};
 use super::{FileError, FileStore};
-
-/// A file that cannot be read, is cut short or is none, is as bad as a wrong checksum. File systems have many ways of saying so.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
-    error.raw_os_error().is_some() && !is_passing(error)
-        || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-}
 
 impl FileStore {
     /// Sets a corrupt file aside, so that the node fetches a good copy. Returns the error to report.
@@ -31,6 +24,20 @@ impl FileStore {
         }
         tracing::error!(file = %id, set_aside = moved.is_ok(), "a file is corrupt, or not the one on record");
         FileError::Corrupt(id)
+    }
+
+    /// The error to report for a segment that has failed its reader. If the file here is at fault, it is set aside.
+    ///
+    /// The failure may have passed, or the file under that name may be a repaired one by now. So it is read again first.
+    pub fn judge_segment(&self, error: &tessera_store::Error) -> FileError {
+        use tessera_store::Error::{Corrupt, Format, Io, Section};
+        let (Corrupt { path, .. } | Io { path, .. } | Section { path, .. } | Format { path, .. }) = error;
+        let id = path
+            .file_name()
+            .and_then(|name| name.to_str()?.parse().ok())
+            .filter(|id| *path == self.path(FILES, *id));
+        let verdict = id.and_then(|id| self.open_by_name(id).and_then(|(_, label)| self.verify(label)).err());
+        verdict.unwrap_or_else(|| FileError::Io(error.to_string()))
     }
 
     /// Removes the damaged files for which `replaced` holds. One that may be another cluster's stays, which is an error if it is `purged`.
@@ -104,4 +111,17 @@ impl FileStore {
             _ => error.into(),
         }
     }
+}
+
+#[test]
+fn a_segment_that_fails_its_reader_is_set_aside_only_if_it_fails_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = FileStore::open(directory.path(), Some(0)).unwrap();
+    let label = super::tests::stage(&store, &[super::tests::file(100_000)])[0];
+    store.adopt(&[label]).unwrap();
+    let path = store.path(FILES, label.id);
+    let error = tessera_store::Error::Io { path: path.clone(), source: io::Error::from_raw_os_error(5) };
+    assert!(matches!(store.judge_segment(&error), FileError::Io(_)) && store.has(label.id));
+    super::tests::edit(&path, |stored| stored[50_000] ^= 1);
+    assert!(matches!(store.judge_segment(&error), FileError::Corrupt(_)) && !store.has(label.id));
 }

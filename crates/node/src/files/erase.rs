@@ -128,7 +128,7 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
             tracing::error!(
                 files,
                 folders = "files damaged unclaimed",
-                "these chunks {which}, so the purge waits for {why}"
+                "these files {which}, so the purge waits for {why}"
             );
         }
     }

@@ -8,7 +8,6 @@ use tessera_catalog::FileId;
 use tessera_disk as disk;
 
 use super::FileStore;
-use super::is_damage;
 use super::stored::{may_be_chunk, read_trailer};
 
 pub(super) const FOREIGN: &str = "foreign";
@@ -23,7 +22,7 @@ impl FileStore {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 Err(io::Error::new(error.kind(), format!("{}: {error}", path.display())))
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(false),
+            Err(error) if disk::is_damage(&error) => Ok(false),
             Err(error) => Err(error),
         }
     }

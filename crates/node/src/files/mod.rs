@@ -39,7 +39,6 @@ use tessera_catalog::{Catalog, FileId, Label};
 use tessera_peer::{Network, Room};
 use tokio::sync::watch;
 
-pub(crate) use self::damage::is_damage;
 pub use self::erase::Readers;
 pub use self::error::FileError;
 pub use self::packs::{chunk_in, part_of};

@@ -65,7 +65,7 @@ impl FileStore {
         }
     }
 
-    /// A damaged segment goes once it is closed. A damaged chunk loses its strays, and goes once repair has fetched a good copy.
+    /// A damaged segment goes once it is closed, unless a tag may need it. A damaged chunk loses its strays, and goes once repair has fetched a good copy.
     fn erase_strays(&self, id: FileId, catalog: &Catalog) -> Result<(), FileError> {
         // The collector sees to the others.
         let Some(label) = catalog.label(id) else { return Ok(()) };
@@ -77,16 +77,16 @@ impl FileStore {
                 Err(error) => return Err(error),
             }
         }
-        match self.has_damaged_copy(id)? {
-            true if is_chunk => self.blank_strays(label)?,
-            true => {
+        match self.fault_of_copy(id)? {
+            Some(_) if is_chunk => self.blank_strays(label)?,
+            Some(fault) if !super::stray::may_serve_a_tag(catalog, id, fault) => {
                 self.put_back.readers.get().and_then(|it| it.upgrade()).inspect(|it| it.close_segments());
                 if self.is_open(DAMAGED, id) || !self.has(id) && self.is_open(FILES, id) {
                     return Err(FileError::Corrupt(id));
                 }
                 self.remove_damaged(id, false)?;
             }
-            false => {}
+            _ => {}
         }
         Ok(())
     }

@@ -388,7 +388,7 @@ impl FileStore {
         if found == label { Ok(file) } else { Err(self.discard_corrupt(label.id)) }
     }
 
-    fn open_by_name(&self, id: FileId) -> Result<(File, Label), FileError> {
+    pub(super) fn open_by_name(&self, id: FileId) -> Result<(File, Label), FileError> {
         let file = disk::open(&self.path(FILES, id)).map_err(|error| self.unreadable(id, error))?;
         let label = read_label(id, &file).map_err(|error| self.unreadable(id, error))?;
         Ok((file, label.ok_or_else(|| self.discard_corrupt(id))?))

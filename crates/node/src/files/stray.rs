@@ -1,18 +1,19 @@
 //! A faulty disk may have written sectors of what a purge erases into a file that stays. So after each purge a node reads all
 //! its files, and gets rid of the damaged ones.
 //!
-//! Invariant: a damaged chunk goes only once a good copy is on this disk. A segment can be computed again, and so need not wait.
+//! Invariant: a damaged chunk goes only once a good copy is on this disk. So does a tag's segment that is only unreadable, since
+//! after a purge nothing can compute that again. Any other segment need not wait.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Content, FileId, Label};
-use tessera_disk as disk;
+use tessera_disk::{self as disk, Fault};
 
 use super::store::{DAMAGED, FILES, remove_if_present};
 use super::stored::{has_content, read_label};
-use super::{FileError, FileStore, is_damage};
+use super::{FileError, FileStore};
 use crate::Node;
 
 /// Which files were read.
@@ -74,11 +75,12 @@ pub(super) async fn erase_damaged(
     }
     let (catalog, mut left) = (node.consensus.local(), Vec::new());
     let known = catalog.clone();
-    for label in node.files.on_disk(move |store| Ok(store.damaged_copies(&known)?)).await? {
+    for (label, fault) in node.files.on_disk(move |store| Ok(store.damaged_copies(&known)?)).await? {
         let is_chunk = catalog.files.recorded()[&label.id].content == Content::Chunk;
-        let mut outcome = if is_chunk { replace(node, &catalog, label).await } else { Ok(()) };
+        let is_needed = is_chunk || may_serve_a_tag(&catalog, label.id, fault);
+        let mut outcome = if is_needed { replace(node, &catalog, label).await } else { Ok(()) };
         if outcome.is_ok() {
-            outcome = node.files.on_disk(move |store| Ok(store.remove_damaged(label.id, is_chunk)?)).await;
+            outcome = node.files.on_disk(move |store| Ok(store.remove_damaged(label.id, is_needed)?)).await;
         }
         if outcome.is_err() && is_chunk && reading == Reading::Changed {
             outcome = node.files.on_disk(move |store| Ok(store.blank_strays(label)?)).await;
@@ -92,6 +94,11 @@ pub(super) async fn erase_damaged(
         node.files.on_disk(move |store| Ok(store.note_checked(purge)?)).await?;
     }
     Ok(left)
+}
+
+/// Whether a copy of a segment that has this `fault` may yet turn out to be all that a tag has left.
+pub(super) fn may_serve_a_tag(catalog: &Catalog, id: FileId, fault: Fault) -> bool {
+    fault == Fault::Unreadable && catalog.is_kept_for_tag(id)
 }
 
 /// Makes a good copy durable here. It asks even holders that are not up, since they may be waiting for this node in turn.
@@ -112,28 +119,32 @@ async fn replace(node: &Node, catalog: &Catalog, label: Label) -> Result<(), Fil
 impl FileStore {
     /// The files on record of which a copy has been found bad. One that is as it was written has no stray sectors, and is left
     /// out: its fault was a passing one, or it is of another history.
-    fn damaged_copies(&self, catalog: &Catalog) -> io::Result<Vec<Label>> {
+    fn damaged_copies(&self, catalog: &Catalog) -> io::Result<Vec<(Label, Fault)>> {
         let mut ids = BTreeSet::from_iter(self.list_folder(DAMAGED)?);
         ids.extend(self.stuck.lock().iter());
         let mut damaged = Vec::new();
         for label in ids.into_iter().filter_map(|id| catalog.label(id)) {
-            damaged.extend(self.has_damaged_copy(label.id)?.then_some(label));
+            damaged.extend(self.fault_of_copy(label.id)?.map(|fault| (label, fault)));
         }
         Ok(damaged)
     }
 
-    pub(super) fn has_damaged_copy(&self, id: FileId) -> io::Result<bool> {
+    /// That of the copy which has been found bad, if it still has one.
+    pub(super) fn fault_of_copy(&self, id: FileId) -> io::Result<Option<Fault>> {
         let is_stuck = self.stuck.lock().contains(&id);
         for folder in [DAMAGED].into_iter().chain(is_stuck.then_some(FILES)) {
             let is_whole = |file| read_label(id, &file)?.map_or(Ok(false), |own| has_content(&file, own));
             match disk::open(&self.path(folder, id)).and_then(is_whole) {
                 Ok(true) => {}
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) if !is_damage(&error) => return Err(error),
-                Ok(false) | Err(_) => return Ok(true),
+                Ok(false) => return Ok(Some(Fault::Wrong)),
+                Err(error) => match Fault::of(&error) {
+                    Some(Fault::Missing) => {}
+                    None | Some(Fault::Passing) => return Err(error),
+                    fault => return Ok(fault),
+                },
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Even one that could not be set aside. If it `is_replaced`, it goes only while the good copy is still here.

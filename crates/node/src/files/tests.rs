@@ -65,7 +65,7 @@ async fn node_with(catalog: Catalog, reserve_bytes: u64) -> (Served, TempDir) {
     )
 }
 
-fn file(bytes: u64) -> (Label, Bytes) {
+pub(super) fn file(bytes: u64) -> (Label, Bytes) {
     let content: Bytes = (0..bytes).map(|at| (at % 251) as u8).collect();
     (label_of(FileId { job: JobId(1), number: bytes }, &content), content)
 }
@@ -76,7 +76,7 @@ fn namesake(of: &(Label, Bytes)) -> (Label, Bytes) {
     (label_of(of.0.id, &content), content)
 }
 
-fn stage(store: &FileStore, files: &[(Label, Bytes)]) -> Vec<Label> {
+pub(super) fn stage(store: &FileStore, files: &[(Label, Bytes)]) -> Vec<Label> {
     let stage =
         |(label, content): &(Label, Bytes)| store.stage(label.id, label.bytes, |out| out.write_all(content));
     files.iter().map(|file| stage(file).unwrap()).collect()
@@ -91,7 +91,7 @@ fn damages() -> [fn(&mut Vec<u8>); 4] {
     ]
 }
 
-fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+pub(super) fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     change(&mut bytes);
     fs::write(path, bytes).unwrap();

@@ -83,17 +83,10 @@ fn work_out(
     let aliases = &versions.alias_counts(version, *index);
     tessera_query::answer(version.closure.layout(), &here, there.as_ref(), aliases, request).map_err(
         |error| {
-            let files = Vec::from_iter(own.iter().chain(other.into_iter().flatten()));
-            // The file under that name may be a repaired one by now, so it is checked again before it is discarded.
-            files.iter().for_each(|&id| drop(versions.segments.write().remove(id)));
-            let (tessera_store::Error::Corrupt { path, .. }
-            | tessera_store::Error::Io { path, .. }
-            | tessera_store::Error::Section { path, .. }
-            | tessera_store::Error::Format { path, .. }) = &error;
-            let failed = files.into_iter().find(|id| path.ends_with(id.to_string()));
-            failed
-                .and_then(|&id| versions.node.files.store.verify(catalog.label(id)?).err())
-                .unwrap_or(FileError::Io(error.to_string()))
+            own.iter()
+                .chain(other.into_iter().flatten())
+                .for_each(|id| drop(versions.segments.write().remove(id)));
+            versions.node.files.store.judge_segment(&error)
         },
     )
 }

@@ -166,6 +166,11 @@ impl Cluster {
         kill_process(Pid::from_child(process), signal).expect("our own child");
     }
 
+    /// The id of a node's own process.
+    pub fn pid(&self, node: usize) -> u32 {
+        self.processes[node].as_ref().expect("a running node").id()
+    }
+
     /// The most memory that a node's own process has had.
     pub fn peak_memory_bytes(&self, node: usize) -> u64 {
         let process = self.processes[node].as_ref().expect("a running node");
