@@ -23,6 +23,9 @@ pub struct Args {
     /// A file or s3://BUCKET/NAME: .nt, or .nq if the mapping has graphs, perhaps .gz, .zst, .bz2 or .xz; or .parquet
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     output: PathBuf,
+    /// Take a table from a pipe, or from a server that does not mark its end, for whole
+    #[arg(long)]
+    unframed: bool,
     #[command(flatten)]
     places: places::Options,
 }
@@ -34,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let content = named.unwrap_or(if mapping.has_graphs() { Content::Quads } else { Content::Triples });
     let mut output = Output::create(&args.output, content)?;
     let mut finder =
-        Finder::new(&args.places, format!("map {:?}", std::path::absolute(&args.mapping)?), false);
+        Finder::new(&args.places, format!("map {:?}", std::path::absolute(&args.mapping)?), args.unframed);
     let settings = Settings { threads: crate::host::cores(), limit: args.limit, compress: false };
     apply(&mapping, args.tables.as_deref(), &mut finder, settings, &mut output)?;
     output.finish()
@@ -83,7 +86,7 @@ fn apply(
     let (places, mut files) = (mapping.places(root), Vec::<Vec<PathBuf>>::new());
     for place in &places {
         let earlier = places.iter().zip(&files).find(|it| it.0 == place).map(|it| it.1.clone());
-        files.push(earlier.map_or_else(|| finder.files_at(place, |_| Ok(())), Ok)?);
+        files.push(earlier.map_or_else(|| finder.tables_at(place), Ok)?);
     }
     finder.finish()?;
     let Findings { notices, empty } = mapping.apply(&files, settings, out)?;

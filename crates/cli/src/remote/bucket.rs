@@ -47,29 +47,29 @@ impl Objects {
                     found => return Ok(vec![found?]),
                 }
             }
-            self.bucket.list(Some(&self.key)).try_collect::<Vec<_>>().await
+            let mut files = Vec::new();
+            for object in self.bucket.list(Some(&self.key)).try_collect::<Vec<_>>().await? {
+                // Consoles make an empty object for a folder. The library drops the `/` that ends its key, and so cannot find it.
+                let is_folder = object.size == 0
+                    && matches!(self.bucket.head(&object.location).await, Err(Error::NotFound { .. }));
+                files.extend((!is_folder).then_some(object));
+            }
+            Ok::<_, Error>(files)
         };
         let mut all = runtime.block_on(list).with_context(|| format!("cannot list {}", self.address()))?;
         all.sort_by(|one, other| one.location.cmp(&other.location));
-        // Consoles make an empty object for each folder.
-        let is_folder = |it: &ObjectMeta| {
-            it.size == 0
-                && ((it.location == self.key && all.len() > 1)
-                    || all.iter().any(|other| {
-                        other.location != it.location && other.location.prefix_matches(&it.location)
-                    }))
-        };
         let below = |it: &ObjectMeta| {
             it.location.as_ref()[self.key.as_ref().len()..].trim_start_matches('/').to_owned()
         };
-        Ok(all.iter().filter(|it| !is_folder(it)).map(|it| (below(it), it.clone())).collect())
+        Ok(all.iter().map(|it| (below(it), it.clone())).collect())
     }
 
     /// The listed `object`, in the mirror.
     pub fn fetch(&self, runtime: &Runtime, mirror: &Mirror, object: &ObjectMeta) -> anyhow::Result<PathBuf> {
         let address = format!("s3://{}/{}", self.name, object.location);
         let slot = mirror.slot(&address, address.clone());
-        if let Some(file) = slot.unchanged(object.e_tag.as_deref()) {
+        let state = format!("{} {}", object.size, object.last_modified.timestamp());
+        if let Some(file) = slot.unchanged(object.e_tag.as_deref(), &state) {
             return Ok(file);
         }
         let download = async |file: &mut std::fs::File| {
@@ -87,7 +87,7 @@ impl Objects {
             Ok(())
         };
         let name = object.location.filename().unwrap_or_default();
-        slot.fill(name, object.e_tag.clone(), |file| runtime.block_on(download(file)))
+        slot.fill(name, (object.e_tag.clone(), &state), |file| runtime.block_on(download(file)))
             .with_context(|| format!("cannot fetch {address}, so nothing is saved"))
     }
 }

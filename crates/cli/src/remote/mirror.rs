@@ -1,4 +1,4 @@
-//! Keeps the files that a job has fetched last, each with its address and ETag, so that one which has not changed is not fetched again.
+//! Keeps the files that a job has fetched last, each with what its server said of it, so that one which has not changed is not fetched again.
 //!
 //! A file is recorded only once it is whole and synced. The mirror has no file but those of the job's last command, and no credential.
 
@@ -32,6 +32,8 @@ pub struct Mirror {
 struct Record {
     address: String,
     etag: Option<String>,
+    /// The digest of whatever else tells one state of the file from another.
+    state: String,
     name: String,
     bytes: u64,
     modified: SystemTime,
@@ -97,9 +99,12 @@ impl Slot {
         self.record.as_ref()?.etag.as_deref()
     }
 
-    /// The file, if it has one with this ETag.
-    pub fn unchanged(&self, etag: Option<&str>) -> Option<PathBuf> {
-        let record = self.record.as_ref().filter(|_| etag.is_some() && self.etag() == etag)?;
+    /// The file, if it has one with this ETag and `state`. An ETag alone tells apart only the states of one resource, and on some servers not even those.
+    pub fn unchanged(&self, etag: Option<&str>, state: &str) -> Option<PathBuf> {
+        let record = self
+            .record
+            .as_ref()
+            .filter(|it| etag.is_some() && self.etag() == etag && it.state == digest(state))?;
         tell(format_args!("{} is as it was, and is not fetched again", self.address));
         Some(self.folder.join(CONTENT).join(&record.name))
     }
@@ -108,7 +113,7 @@ impl Slot {
     pub fn fill(
         &self,
         name: &str,
-        etag: Option<String>,
+        (etag, state): (Option<String>, &str),
         download: impl FnOnce(&mut File) -> anyhow::Result<()>,
     ) -> anyhow::Result<PathBuf> {
         let name =
@@ -118,7 +123,7 @@ impl Slot {
         }
         fs::create_dir_all(self.folder.join(CONTENT))?;
         let path = self.folder.join(CONTENT).join(&name);
-        let mut file = File::create(&path)?;
+        let mut file = File::create_new(&path)?;
         download(&mut file).inspect_err(|_| _ = fs::remove_file(&path))?;
         let found = file.sync_all().and_then(|()| file.metadata())?;
         tell(format_args!(
@@ -130,6 +135,7 @@ impl Slot {
         let record = Record {
             address: self.address.clone(),
             etag,
+            state: digest(state),
             name,
             bytes: found.len(),
             modified: found.modified()?,

@@ -10,7 +10,7 @@ use std::path::Path;
 pub use self::bucket::Objects;
 pub use self::mirror::Mirror;
 pub use self::upload::Upload;
-pub use self::web::fetch;
+pub use self::web::{Fetched, fetch};
 
 /// What follows `s3://`, if `path` begins so.
 pub fn in_bucket(path: &Path) -> Option<&str> {

@@ -1,10 +1,10 @@
 //! Fetches one file by HTTP. A download counts only if it shows that it is whole. No message has an address's user, password or query.
 
-use std::io::Write;
+use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use percent_encoding::percent_decode_str;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE, ETAG, HeaderName, IF_NONE_MATCH};
 use reqwest::redirect::Policy;
@@ -22,15 +22,42 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2
 /// For an address whose name does not tell the format.
 const ENDINGS: [&str; 10] = ["nt", "nq", "ttl", "trig", "rdf", "jsonld", "ofn", "owx", "obo", "rdfp"];
 
-/// The file at `address`, in the mirror. With `is_unframed`, the end of a connection is taken for the end of the file.
+/// A file that has been fetched.
+pub struct Fetched {
+    /// In the mirror.
+    pub path: PathBuf,
+    url: Url,
+    etag: Option<String>,
+}
+
+impl Fetched {
+    /// Its address, without what may be a credential.
+    pub fn address(&self) -> String {
+        shown(&self.url)
+    }
+
+    /// Whether its server now has another ETag for it. An address that serves only once does not say.
+    pub fn has_changed(&self, runtime: &Runtime) -> anyhow::Result<bool> {
+        let Some(etag) = &self.etag else { return Ok(false) };
+        let answer = ask(runtime, &self.url, Some(etag))
+            .with_context(|| format!("cannot ask for {} again", self.address()))?;
+        Ok(answer.status() == StatusCode::OK && header(&answer, ETAG) != Some(etag))
+    }
+}
+
+fn shown(url: &Url) -> String {
+    format!("{}{}", url.origin().ascii_serialization(), url.path())
+}
+
+/// With `is_unframed`, the end of a connection is taken for the end of the file.
 pub fn fetch(
     runtime: &Runtime,
     mirror: &Mirror,
     address: &str,
     is_unframed: bool,
-) -> anyhow::Result<PathBuf> {
+) -> anyhow::Result<Fetched> {
     let url = Url::parse(address).map_err(|error| bad_input(format!("an address is no URL: {error}")))?;
-    let shown = format!("{}{}", url.origin().ascii_serialization(), url.path());
+    let shown = shown(&url);
     let slot = mirror.slot(&format!("{shown}?{}", url.query().unwrap_or_default()), shown.clone());
     let mut pauses = PAUSES.into_iter();
     loop {
@@ -63,22 +90,32 @@ fn client() -> anyhow::Result<Client> {
         .build()?)
 }
 
-fn fetch_once(runtime: &Runtime, slot: &Slot, url: &Url, is_unframed: bool) -> anyhow::Result<PathBuf> {
-    let request = client()?.get(url.clone());
-    let request = slot.etag().into_iter().fold(request, |it, etag| it.header(IF_NONE_MATCH, etag));
-    let mut answer = runtime.block_on(async { request.send().await }).map_err(reqwest::Error::without_url)?;
-    let (status, etag) = (answer.status(), header(&answer, ETAG).map(str::to_owned));
-    let now = match status {
+/// Fails if another try may do better.
+fn ask(runtime: &Runtime, url: &Url, unless: Option<&str>) -> anyhow::Result<Response> {
+    let request =
+        unless.into_iter().fold(client()?.get(url.clone()), |it, etag| it.header(IF_NONE_MATCH, etag));
+    let answer = runtime.block_on(async { request.send().await }).map_err(reqwest::Error::without_url)?;
+    let status = answer.status();
+    ensure!(!status.is_server_error() && ![408, 429].contains(&status.as_u16()), "HTTP {status}");
+    Ok(answer)
+}
+
+fn fetch_once(runtime: &Runtime, slot: &Slot, url: &Url, is_unframed: bool) -> anyhow::Result<Fetched> {
+    let state_of = |answer: &Response| format!("{} {}", url.username(), answer.url());
+    let mut answer = ask(runtime, url, slot.etag())?;
+    let now = match answer.status() {
         StatusCode::NOT_MODIFIED => slot.etag(),
-        StatusCode::OK => etag.as_deref(),
-        _ if status.is_server_error() || [408, 429].contains(&status.as_u16()) => {
-            return Err(anyhow!("HTTP {status}"));
-        }
-        _ => return Err(bad_input(format!("HTTP {status}"))),
+        StatusCode::OK => header(&answer, ETAG),
+        status => return Err(bad_input(format!("HTTP {status}"))),
     };
-    if let Some(file) = slot.unchanged(now) {
-        return Ok(file);
+    if let Some(path) = slot.unchanged(now, &state_of(&answer)) {
+        return Ok(Fetched { path, url: url.clone(), etag: now.map(str::to_owned) });
+    } else if answer.status() == StatusCode::NOT_MODIFIED {
+        // That was said of another file, to which the address leads now.
+        answer = ask(runtime, url, None)?;
     }
+    let (status, etag, state) =
+        (answer.status(), header(&answer, ETAG).map(str::to_owned), state_of(&answer));
     let mut name = name_of(url, &answer);
     // Some servers compress unasked, and others say so of a file that is an archive.
     match header(&answer, CONTENT_ENCODING).and_then(Compression::from_encoding) {
@@ -87,24 +124,29 @@ fn fetch_once(runtime: &Runtime, slot: &Slot, url: &Url, is_unframed: bool) -> a
         Some(Compression::Zstd) => name += ".zst",
         _ => {}
     }
-    let has_end = tessera_client::marks_its_end(&answer)
-        || Compression::of_name(&name.to_ascii_lowercase()).0 != Compression::None;
+    let (has_end, compression) =
+        (tessera_client::marks_its_end(&answer), Compression::of_name(&name.to_ascii_lowercase()).0);
     if status != StatusCode::OK {
         return Err(bad_input(format!("HTTP {status}")));
-    } else if !has_end && !is_unframed {
+    } else if !has_end && compression == Compression::None && !is_unframed {
         return Err(bad_input(
             "the server does not say how long the file is, so a download that is cut short would look whole. \
              Fetch a compressed file, or pass --unframed",
         ));
     }
-    slot.fill(&name, etag, |file| {
+    let path = slot.fill(&name, (etag.clone(), &state), |file| {
         while let Some(piece) =
             runtime.block_on(async { answer.chunk().await }).map_err(reqwest::Error::without_url)?
         {
             file.write_all(&piece)?;
         }
+        if !has_end && compression != Compression::None {
+            file.rewind()?;
+            io::copy(&mut compression.unpack(file), &mut io::sink()).map_err(|error| anyhow!("{error}"))?;
+        }
         Ok(())
-    })
+    })?;
+    Ok(Fetched { path, url: url.clone(), etag })
 }
 
 fn header(answer: &Response, name: HeaderName) -> Option<&str> {

@@ -13,14 +13,14 @@ use crate::{TESSERA, file, lines, refused};
 const REPLACE: [&str; 4] = ["ingest", "--replace", "--graph", "x:g"];
 
 /// Answers each request with what `answer` makes of its head, which it gets in lower case, and closes the connection.
-fn serve(answer: impl Fn(&str) -> String + Send + 'static) -> String {
+fn serve<Text: AsRef<[u8]>>(answer: impl Fn(&str) -> Text + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {
         for mut client in listener.incoming().flatten() {
             let head = BufReader::new(&client).lines().map_while(Result::ok).take_while(|it| !it.is_empty());
             let head = Vec::from_iter(head).join("\n").to_lowercase();
-            _ = client.write_all(format!("HTTP/1.1 {}", answer(&head)).as_bytes());
+            _ = client.write_all(&[b"HTTP/1.1 ", answer(&head).as_ref()].concat());
         }
     });
     address
@@ -142,6 +142,94 @@ fn an_address_is_fetched_only_if_it_has_changed_and_no_credential_is_kept() {
 }
 
 #[test]
+fn an_etag_stands_only_for_a_whole_file_at_one_address_that_has_not_changed_meanwhile() {
+    let (cluster, night) = (start(), Arc::new(Mutex::new(1)));
+    let (now, packed) = (night.clone(), zstd::encode_all(triple("packed").as_bytes(), 1).unwrap());
+    let server = serve(move |head| {
+        let (name, mut night) = (head.split(['/', ' ']).nth(2).unwrap(), now.lock().unwrap());
+        let text = match name {
+            "latest.nt" => format!("302 Found\r\nLocation: /{night}\r\nContent-Length: 0\r\n\r\n"),
+            "moving.nt" => {
+                *night += 1;
+                whole(&format!("ETag: \"{night}\"\r\n"), &triple("mixed"))
+            }
+            _ if head.contains("if-none-match") => "304 Same\r\n\r\n".into(),
+            "a.nt.zst" => {
+                let sent = &packed[..packed.len() - usize::from(*night == 2)];
+                return [b"200 OK\r\nETag: \"1\"\r\n\r\n", sent].concat();
+            }
+            _ => whole("ETag: \"1\"\r\n", &triple(name)),
+        };
+        text.into_bytes()
+    });
+    let [latest, archive, moving] =
+        ["latest.nt", "a.nt.zst", "moving.nt"].map(|it| format!("http://{server}/{it}"));
+    assert_eq!([(); 2].map(|()| release(&cluster, &[&latest])), [(1, "1".into()), (0, "1".into())]);
+    *night.lock().unwrap() = 2;
+    assert_eq!(release(&cluster, &[&latest]), (1, "2".into()));
+    refused(&cluster, &[&REPLACE[..], &[&archive]].concat(), 1, "cut short");
+    *night.lock().unwrap() = 3;
+    assert_eq!(release(&cluster, &[&archive]), (1, "packed".into()));
+    refused(&cluster, &[&REPLACE[..], &[&moving]].concat(), 1, "has changed while");
+}
+
+#[test]
+fn an_object_with_its_old_etag_is_fetched_if_its_listing_has_changed() {
+    let (mut cluster, subject) = (start(), Arc::new(Mutex::new("old")));
+    let now = subject.clone();
+    let server = serve(move |_| {
+        whole(
+            "ETag: \"0\"\r\nLast-Modified: Mon, 04 Jan 2027 00:00:00 GMT\r\nConnection: close\r\n",
+            &triple(&now.lock().unwrap()),
+        )
+    });
+    let settings = [
+        ("ENDPOINT", &*format!("http://{server}")),
+        ("ALLOW_HTTP", "true"),
+        ("ACCESS_KEY_ID", "a"),
+        ("SECRET_ACCESS_KEY", "b"),
+    ];
+    cluster.environment.extend(settings.map(|(name, value)| (format!("AWS_{name}"), value.to_owned())));
+    for name in ["old", "longer"] {
+        *subject.lock().unwrap() = name;
+        assert_eq!(release(&cluster, &["s3://bucket/a.nt"]), (1, name.into()));
+    }
+}
+
+#[test]
+fn a_folder_or_a_pipe_that_may_not_be_whole_or_in_order_is_refused() {
+    let cluster = start();
+    let folder = |name: &str| cluster.directory().join(name).display().to_string();
+    for name in ["job/a.nt", "job/_temporary/0/b.nt", "delta/a.nt", "delta/_delta_log/0.json"] {
+        file(&cluster, name, triple("a"));
+    }
+    refused(&cluster, &["ingest", &folder("job")], 2, "the folder _temporary");
+    refused(&cluster, &["ingest", &folder("delta"), "--only", ".nt"], 2, "the folder _delta_log");
+
+    for name in ["bare/9.rdfp", "bare/10.rdfp", "padded/09.rdfp", "padded/10.rdfp"] {
+        file(&cluster, name, format!("A {}", triple(name)));
+    }
+    refused(&cluster, &["ingest", &folder("bare")], 2, "9.rdfp comes first");
+    cluster.tessera(&["ingest", &folder("padded")]);
+    assert_eq!(cluster.status(0)["batches"], 2);
+
+    let mapping = "PREFIX rml: <http://w3id.org/rml/> <x:m> rml:logicalSource [ rml:source [ rml:path '/dev/stdin' ] ] ;
+        rml:subjectMap [ rml:template 'x:{id}' ; rml:class <x:C> ] .";
+    let mapping = file(&cluster, "piped.ttl", mapping);
+    for (options, status) in [(&[][..], 2), (&["--unframed"], 0)] {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(b"id\n1\n").unwrap();
+        drop(writer);
+        let output = cluster.command(&[&["map", &mapping], options].concat()).stdin(reader).output().unwrap();
+        assert_eq!(
+            (output.status.code(), output.stdout.is_empty()),
+            (Some(status), status == 2),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
 fn a_prefix_is_a_release_unless_its_listing_changes_meanwhile() {
     let (Some(bucket), mut cluster) = (Bucket::start(), start()) else { return };
     cluster.environment.extend(bucket.environment());
@@ -154,6 +242,7 @@ fn a_prefix_is_a_release_unless_its_listing_changes_meanwhile() {
     };
     for (key, body) in [
         ("night/", ""),
+        ("night/empty/", ""),
         ("night/a.nt", &*triple("a1")),
         ("night/deep/a.nt", &triple("b")),
         ("nights.nt", "no"),
