@@ -41,6 +41,23 @@ pub fn published(cluster: &Cluster) -> String {
 }
 
 #[test]
+fn an_import_that_is_a_source_of_its_own_may_change() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let path = |name: &str| cluster.directory().join(name).display().to_string();
+    fs::write(path("catalog-v001.xml"), "<catalog><uri name='e:upper' uri='upper.ttl'/></catalog>").unwrap();
+    let lasting = String::from_iter((0..20).map(|n| format!("<e:s{n}> <e:p> <e:o> . ")));
+    for night in 1..=3 {
+        let imports = "<e:onto> <http://www.w3.org/2002/07/owl#imports> <e:upper> .";
+        for (name, rest) in [("upper", &*lasting), ("onto", imports)] {
+            let file = path(&format!("{name}.ttl"));
+            fs::write(&file, format!("{rest} <e:{name}{night}> <e:is> <e:here> .")).unwrap();
+            cluster.tessera(&["ingest", &file, "--graph", &format!("e:{name}"), "--replace"]);
+        }
+        assert_eq!(published(&cluster), format!("onto{night} upper{night}"));
+    }
+}
+
+#[test]
 fn a_release_leaves_nothing_of_another() {
     let cluster = Cluster::start(TESSERA, 1);
     let write = |name: &str, content: &str, imports: &[&str]| {

@@ -134,11 +134,11 @@ impl Ingest {
                 ));
             };
             let by_hand = self.client.holdings(graph, true)?.by_hand;
-            if let Some(id) = &by_hand
-                && latest(&self.client.replacements()?)
-                    .get(&Some(graph))
-                    .is_some_and(|it| it.batch.batch == *id)
-                && self.is_saved_as(import, id)?
+            // The rows may be an earlier release's, since a later one is stored as a difference.
+            if by_hand.is_some()
+                && let Some(head) = latest(&self.client.replacements()?).get(&Some(graph))
+                && head.source.part(&head.batch.batch) == Part::Own
+                && self.is_saved_as(import, &head.batch.batch)?
             {
                 self.progress
                     .line(format!("<{graph}> was loaded from the same file by hand, and stays as it is"));
