@@ -31,6 +31,7 @@ mod gathering;
 mod guards;
 mod history_room;
 mod host;
+mod hung_disk;
 mod if_match;
 mod in_dataset;
 mod in_draft;
@@ -166,6 +167,7 @@ pub fn routes(
             middleware::from_fn(compression::compress),
         ))
         .layer((
+            middleware::from_fn_with_state(node.clone(), hung_disk::send_on),
             middleware::map_request(command_release::check),
             middleware::map_request(parameters::check_head),
             middleware::map_request(in_draft::take_parameter),

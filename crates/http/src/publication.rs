@@ -100,6 +100,7 @@ impl Publication<'_> {
             self.finish_live_work().await?;
             self.check_not_cancelled()?;
             let (started, catalog) = (Instant::now(), self.node.consensus.local());
+            self.check_no_parts_wait(&catalog)?;
             let draft = catalog.draft(self.name)?;
             if draft.changes.is_empty() {
                 return self.end_empty_draft(&catalog).await;
@@ -131,6 +132,23 @@ impl Publication<'_> {
             tries.catches_up |= !is_quick && tries.job.is_none();
         }
         Err(Problem::retry("the draft keeps changing"))
+    }
+
+    /// Each sender of a part but the last ends with success, so nothing else would tell that a source is missing.
+    fn check_no_parts_wait(&self, catalog: &Catalog) -> Result<(), Problem> {
+        let Some((id, parts)) = catalog.release_awaited_by(self.name).filter(|_| !self.force) else {
+            return Ok(());
+        };
+        let awaited = Vec::from_iter(parts.awaited().iter().map(u32::to_string)).join(", ");
+        let what = if awaited.is_empty() {
+            "any of its parts again".into()
+        } else {
+            format!("these parts: {awaited}")
+        };
+        let id = tessera_ingest::without_ending(id);
+        Err(self.refusal(&format!(
+            "its release {id} is not saved yet. Send {what}. To publish without it, pass --force"
+        )))
     }
 
     fn check_not_cancelled(&self) -> Result<(), Problem> {

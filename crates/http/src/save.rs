@@ -111,6 +111,7 @@ impl Options {
         let is_alone = self.part == Part::Own && self.with.is_none();
         let viewer = caller.clone();
         Ok(Intent {
+            token: caller.token_name(),
             is_plain: !self.edit,
             resets: self.again,
             is_patch: self.source.is_some(),

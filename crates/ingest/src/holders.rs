@@ -1,10 +1,8 @@
-//! Has the nodes that hold some chunks work on them, each on about as many rows.
+//! Has the nodes that hold some chunks work on them, as a [crew](tessera_node::Crew).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, FileId, NodeId};
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
@@ -20,7 +18,8 @@ where
     node.call_while_up(to, request, TIME_MAX).await
 }
 
-/// The nodes among which some tasks are shared.
+/// The nodes among which some tasks are shared. A task is a file and a number of rows, and `request` makes the call for the task
+/// at a position. The replies are in the order of the tasks.
 pub(crate) struct Holders<'a> {
     pub node: &'a Node,
     pub catalog: &'a Catalog,
@@ -30,8 +29,8 @@ pub(crate) struct Holders<'a> {
 }
 
 impl Holders<'_> {
-    /// Gives each task, which is a file and a number of rows, to the holder of that file that has had the fewest rows so far.
-    /// `request` makes the call for the task at a position. The replies are in the order of the tasks.
+    /// For tasks that leave something in their nodes' memory. Each goes to the holder that has had the fewest rows so far, so the same
+    /// tasks always go to the same nodes.
     pub async fn ask<C, T>(
         &self,
         tasks: Vec<(FileId, u64)>,
@@ -40,25 +39,43 @@ impl Holders<'_> {
     where
         C: Call<Reply = Result<T, String>>,
     {
-        let mut shares = BTreeMap::<NodeId, (u64, Vec<usize>)>::from_iter(
-            self.nodes.iter().map(|it| (*it, Default::default())),
-        );
-        for (at, (file, rows)) in tasks.into_iter().enumerate() {
-            let holders = self.catalog.files.recorded().get(&file).into_iter().flat_map(|it| &it.holders);
-            let lightest = (holders.filter(|it| shares.contains_key(it)).min_by_key(|it| shares[it].0))
-                .or_else(|| self.nodes.iter().min_by_key(|it| shares[it].0))
-                .ok_or_else(|| Error::unavailable("no node is up"))?;
-            let (load, share) = shares.get_mut(lightest).expect("each has a share");
-            *load += rows;
-            share.push(at);
-        }
-        let request = &request;
-        let of_each = Vec::from_iter(shares.into_iter().map(|(to, (_, share))| {
-            let ask = move |at| async move { Ok::<_, Error>((at, call(self.node, to, &request(at)).await?)) };
-            stream::iter(share).map(ask).buffer_unordered(self.at_once).try_collect::<Vec<_>>()
-        }));
-        let mut replies = Vec::from_iter(try_join_all(of_each).await?.into_iter().flatten());
-        replies.sort_by_key(|(at, _)| *at);
-        Ok(replies.into_iter().map(|(_, reply)| reply).collect())
+        let mut loads = BTreeMap::<NodeId, u64>::new();
+        let lightest = |(file, rows)| {
+            let node = self.nodes_for(file).into_iter().min_by_key(|it| loads.get(it).copied());
+            Vec::from_iter(node.inspect(|it| *loads.entry(*it).or_default() += rows))
+        };
+        self.ask_among(tasks.into_iter().map(lightest).collect(), request).await
+    }
+
+    /// For tasks that only read. Each goes to the holder that is free first, and to another if that fails.
+    pub async fn ask_any<C, T>(
+        &self,
+        tasks: Vec<(FileId, u64)>,
+        request: impl Fn(usize) -> C,
+    ) -> Result<Vec<T>, Error>
+    where
+        C: Call<Reply = Result<T, String>>,
+    {
+        self.ask_among(tasks.into_iter().map(|(file, _)| self.nodes_for(file)).collect(), request).await
+    }
+
+    /// Those that hold a `file`, or else all.
+    fn nodes_for(&self, file: FileId) -> Vec<NodeId> {
+        let holders = self.catalog.files.recorded().get(&file).into_iter().flat_map(|it| &it.holders);
+        let holders = Vec::from_iter(holders.copied().filter(|it| self.nodes.contains(it)));
+        if holders.is_empty() { self.nodes.to_vec() } else { holders }
+    }
+
+    async fn ask_among<C, T>(
+        &self,
+        tasks: Vec<Vec<NodeId>>,
+        request: impl Fn(usize) -> C,
+    ) -> Result<Vec<T>, Error>
+    where
+        C: Call<Reply = Result<T, String>>,
+    {
+        let (node, request) = (self.node, &request);
+        node.share_all((self.at_once, &tasks), |at, to| async move { call(node, to, &request(at)).await })
+            .await
     }
 }

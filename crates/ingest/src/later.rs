@@ -116,7 +116,8 @@ impl Uploads {
         let tasks = chunks.iter().map(|it| (it.file, it.triples)).collect();
         let find =
             |at: usize| Find { lists: lists.clone(), open_steps: open_steps.clone(), chunk: chunks[at] };
-        let found = Holders { node, catalog, nodes, at_once: node.config.workers }.ask(tasks, find).await?;
+        let found =
+            Holders { node, catalog, nodes, at_once: node.config.workers }.ask_any(tasks, find).await?;
         Ok(found.into_iter().flatten().collect())
     }
 }

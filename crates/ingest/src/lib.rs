@@ -35,6 +35,7 @@ pub mod prefixes;
 pub mod protection;
 mod purge;
 mod reach;
+mod reading_back;
 mod record;
 mod refill;
 mod release;
@@ -58,7 +59,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind};
 use tessera_catalog::{Position, ToDraft, Upload};
 use tessera_node::{Error, Node};
@@ -154,6 +154,8 @@ pub struct NewBatch {
 pub struct Intent {
     /// Why it is sent, for the record.
     pub reason: Option<String>,
+    /// The name of its sender's token. A file that is staged counts only until that is revoked.
+    pub token: Option<String>,
     /// It is not said to be an edit, so it is refused if it only adds, and has a row for a source's graph.
     pub is_plain: bool,
     /// It is a `PUT` that replaces all of a graph, since that has no source.
@@ -258,7 +260,7 @@ impl Uploads {
         let uploads = Arc::new(Self {
             node: node.clone(),
             memory: Budget::new(MEMORY_BYTES_MIN.max(shares.uploads as usize)),
-            staged: release::Staged::default(),
+            staged: release::Staged::new(node),
             find_graphs,
             find_ages,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
@@ -266,12 +268,13 @@ impl Uploads {
             spooled: spool::Spooled::new(),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
-            slow_nodes: Mutex::default(),
+            extra_copies: Semaphore::new(copies::EXTRA_COPIES_MAX),
             filter: filter::LastFilter::default(),
             older_erasures: tokio::sync::watch::Sender::new(None),
             known_sources: sources::KnownSources::default(),
             groups: group::Groups::default(),
         });
+        reading_back::start(&uploads);
         release::start(&uploads);
         seeking::start(&uploads);
         purge::start(&uploads);
@@ -374,8 +377,9 @@ impl Uploads {
     pub async fn save_staged(self: &Arc<Self>, new: NewBatch) -> Result<(bool, Batch), Error> {
         let _turn = self.turns.take(&new.sender).await?;
         let opening = Opening::of_text(new.prefixes.as_deref().unwrap_or_default());
-        let id = new.id.clone();
-        let saved = self.upload(new, opening, self.pieces_of(std::iter::empty())).await?;
+        let (id, guard) = (new.id.clone(), new.body.guard());
+        let save = self.upload(new, opening, self.pieces_of(std::iter::empty()));
+        let saved = tessera_consensus::guarded(guard, Box::pin(save)).await?;
         if self.node.consensus.local().inputs.parts().contains_key(&id) {
             self.change_parts(&id, tessera_catalog::PartsChange::End).await?;
         }

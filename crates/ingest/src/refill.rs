@@ -9,17 +9,14 @@
 //!   closure is rebuilt, unless a later batch names a stored node.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_api::{BatchKind, LostBatches};
-use tessera_catalog::{Batch, Catalog, FileId, Health, InputCommand, NewChunk, Refusal};
-use tessera_consensus::addressee;
+use tessera_catalog::{Batch, Catalog, Health, InputCommand, NewChunk, Refusal};
 use tessera_node::Error;
 use tessera_node::files::FileError;
 use tessera_rdf::{Chunk, Kind, Piece, Scope};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use crate::Uploads;
 use crate::content::Content;
@@ -27,7 +24,6 @@ use crate::content_hash::ContentHash;
 use crate::upload::{AS_IT_IS, UploadState};
 
 const READS_AT_ONCE: usize = 8;
-const READ_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Where the rows of a refill come from.
 #[derive(Clone, Copy, PartialEq)]
@@ -76,37 +72,55 @@ impl Uploads {
     /// Whether some holder of each chunk finds its copy sound. The catalog learns of a bad copy only once that has been read.
     /// It fails if that cannot be told, since silence shows no damage.
     pub(crate) async fn can_read(&self, catalog: &Catalog, id: &str, batch: &Batch) -> Result<bool, Error> {
-        tessera_failpoints::failpoint("retry-before-reading");
-        let reads = Vec::from_iter(batch.chunks.iter().map(|chunk| self.is_sound(catalog, chunk.file)));
-        let (mut reads, mut is_known) = (stream::iter(reads).buffer_unordered(READS_AT_ONCE), true);
-        while let Some(is_sound) = reads.next().await {
-            if is_sound == Some(false) {
-                return Ok(false);
-            }
-            is_known &= is_sound.is_some();
-        }
-        let unknown = || Error::unavailable(format!("the nodes that hold batch {id} have not all answered"));
-        is_known.then_some(true).ok_or_else(unknown)
+        self.can_read_share(catalog, (id, batch), (0, 1)).await
     }
 
-    /// A file is unsound only if each of its holders is gone, or says so itself.
-    async fn is_sound(&self, catalog: &Catalog, file: FileId) -> Option<bool> {
-        let (slow, mut without_copy) = (self.node.consensus.slow_nodes(), Vec::new());
-        let mut holders = catalog.files.recorded()[&file].holders.clone();
-        holders.sort_by_key(|node| slow.contains(node));
-        for node in holders.into_iter().filter(|node| catalog.is_up(*node)) {
-            let to = addressee(catalog, node);
-            let read = self.node.while_up(node, self.node.files.verify(&to, file));
-            match timeout(READ_TIME_MAX, read).await {
-                Ok(Ok(Ok(_))) => return Some(true),
-                Ok(Ok(Err(FileError::Missing(_) | FileError::Corrupt(_)))) => without_copy.push(node),
-                _ => {}
+    /// The same for the sender with this `number`, of so many that each repeat a part. They share out the chunks that have holders.
+    pub(crate) async fn can_read_share(
+        &self,
+        catalog: &Catalog,
+        (id, batch): (&str, &Batch),
+        (number, count): (u32, u32),
+    ) -> Result<bool, Error> {
+        tessera_failpoints::failpoint("retry-before-reading");
+        let (slow, mut unread) = (self.node.consensus.slow_nodes(), Vec::new());
+        for (at, chunk) in (0..).zip(&batch.chunks) {
+            let mut untried = catalog.files.recorded()[&chunk.file].holders.clone();
+            untried.retain(|node| catalog.is_up(*node));
+            untried.sort_by_key(|node| slow.contains(node));
+            if at % count == number || untried.is_empty() {
+                // With the holders that have said that they lack it.
+                unread.extend(catalog.label(chunk.file).map(|label| (label, untried, Vec::new())));
             }
         }
-        // The file may have moved meanwhile, or a purge or a pack may have taken its place.
-        let now = self.node.consensus.read().await.ok()?;
-        let lacks_it = |node| without_copy.contains(node) || now.members.nodes()[node].health == Health::Gone;
-        now.files.recorded().get(&file)?.holders.iter().all(lacks_it).then_some(false)
+        let mut unknown = Vec::new();
+        loop {
+            unknown.extend(unread.extract_if(.., |it| it.1.is_empty()));
+            if unread.is_empty() {
+                break;
+            }
+            let copies =
+                Vec::from_iter(unread.iter_mut().map(|(label, untried, _)| (untried.remove(0), *label)));
+            let mut verdicts = self.check_copies(&copies, true).await?.into_iter().zip(copies);
+            unread.retain_mut(|(_, _, without_copy)| {
+                let (verdict, (node, _)) = verdicts.next().expect("there is one for each");
+                let lacks_it = matches!(verdict, Some(Err(FileError::Missing(_) | FileError::Corrupt(_))));
+                without_copy.extend(lacks_it.then_some(node));
+                !matches!(verdict, Some(Ok(())))
+            });
+        }
+        if unknown.is_empty() {
+            return Ok(true);
+        }
+        // A file is unsound only if each of its holders is gone, or says so itself. It may have moved meanwhile, or a purge or a pack may have taken its place.
+        let now = self.node.consensus.read().await?;
+        let is_any_unsound = unknown.iter().any(|(label, _, without_copy)| {
+            let lacks_it =
+                |node| without_copy.contains(node) || now.members.nodes()[node].health == Health::Gone;
+            now.files.recorded().get(&label.id).is_some_and(|it| it.holders.iter().all(lacks_it))
+        });
+        let unknown = || Error::unavailable(format!("the nodes that hold batch {id} have not all answered"));
+        is_any_unsound.then_some(false).ok_or_else(unknown)
     }
 
     /// Makes `pieces` the chunks of the batch `id`, if they have the rows that its record `saved` describes. A replacement's

@@ -96,14 +96,14 @@ pub(crate) async fn find(
     let (stored, nodes) = (chunks_of(head), Vec::from_iter(uploads.node.consensus.local().usable_nodes()));
     let holders = |at_once| Holders { node: &uploads.node, catalog, nodes: &nodes, at_once };
     let tasks = stored.iter().map(|(chunk, _)| (chunk.file, chunk.triples)).collect();
-    let all = holders(SURVEYS_AT_ONCE).ask(tasks, |at| Survey(stored[at].0)).await?;
+    let all = holders(SURVEYS_AT_ONCE).ask_any(tasks, |at| Survey(stored[at].0)).await?;
     let parts =
         parts(all.iter()).into_iter().filter(|part| part.iter().any(|at| all[*at].iter().any(&is_sought)));
     let parts = Vec::from_iter(parts.map(|part| Vec::from_iter(part.into_iter().map(|at| stored[at]))));
     let tasks = parts.iter().map(|part| (part[0].0.file, part.iter().map(|it| it.0.triples).sum())).collect();
     let masks = masks.to_record();
     let request = |at: usize| Seek { part: parts[at].clone(), masks: masks.clone(), labels: labels.clone() };
-    let found = holders(1).ask(tasks, request).await?;
+    let found = holders(1).ask_any(tasks, request).await?;
     let found = found.iter().flatten().map(|it| Chunk::decode(it).map_err(Error::internal));
     Ok((found.collect::<Result<_, _>>()?, all.into_iter().flatten().collect()))
 }

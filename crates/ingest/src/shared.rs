@@ -1,11 +1,7 @@
 //! What all uploads to this node share, which bounds their memory and their threads.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::Mutex;
-use tessera_catalog::NodeId;
 use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk};
 use tokio::sync::Semaphore;
@@ -35,8 +31,8 @@ pub struct Uploads {
     /// Pieces being parsed.
     pub(crate) cores: Arc<Semaphore>,
     pub(crate) groups: Groups,
-    /// When each node last failed to take a copy in good time.
-    pub(crate) slow_nodes: Mutex<HashMap<NodeId, Instant>>,
+    /// Copies that are sent because others are late.
+    pub(crate) extra_copies: Semaphore,
 }
 
 impl Uploads {

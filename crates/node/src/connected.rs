@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, NodeId};
@@ -17,26 +18,33 @@ const TIME_MAX: Duration = Duration::from_secs(3);
 /// Work that has taken the first time is given up unless its node answers within the second. Far less silence makes a node count as down.
 const CHECK: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(15));
 
+/// A link may lose only its large packets, so each probe and its reply fill one.
+static PADDING: [u8; 9000] = [0; _];
+
 /// Is answered with those of these nodes that do not answer the same call for no nodes.
 #[derive(Serialize, Deserialize)]
-struct FindSilent(Vec<NodeId>);
+struct FindSilent(Vec<NodeId>, Bytes);
+
+fn find_silent(among: Vec<NodeId>) -> FindSilent {
+    FindSilent(among, Bytes::from_static(&PADDING))
+}
 
 impl Call for FindSilent {
     const NAME: &'static str = "node.find_silent";
-    type Reply = Result<Vec<NodeId>, String>;
+    type Reply = Result<(Vec<NodeId>, Bytes), String>;
 }
 
 impl Node {
     pub(crate) fn answer_who_is_silent(self: &Arc<Self>) {
         let node = Arc::downgrade(self);
-        self.network.handle(move |FindSilent(peers)| {
+        self.network.handle(move |FindSilent(peers, padding)| {
             let node = node.upgrade();
             async move {
                 let node = node.ok_or_else(|| Error::unavailable("the node is stopping").to_string())?;
-                let (node, nobody) = (&node, &FindSilent(Vec::new()));
+                let (node, nobody) = (&node, &find_silent(Vec::new()));
                 let ask =
                     |to| async move { node.call_while_up(to, nobody, TIME_MAX).await.is_err().then_some(to) };
-                Ok(join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect())
+                Ok((join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect(), padding))
             }
         });
     }
@@ -55,7 +63,7 @@ impl Node {
                 else {
                     continue;
                 };
-                if let Err(error) = self.network.call(&to, &FindSilent(Vec::new()), CHECK.1).await {
+                if let Err(error) = self.network.call(&to, &find_silent(Vec::new()), CHECK.1).await {
                     return FileError::from(error);
                 }
             }
@@ -70,9 +78,14 @@ impl Node {
     /// The usable nodes of a `catalog`, less as few as it takes for the rest to reach each other. Each calls each, so this is for after a failure.
     pub async fn connected_nodes(&self, catalog: &Catalog) -> Vec<NodeId> {
         let all = Vec::from_iter(catalog.usable_nodes());
-        let request = &FindSilent(all.clone());
+        let request = &find_silent(all.clone());
         let ask = |&to: &NodeId| async move {
-            (to, self.call_while_up(to, request, 2 * TIME_MAX).await.unwrap_or_else(|_| request.0.clone()))
+            (
+                to,
+                self.call_while_up(to, request, 2 * TIME_MAX)
+                    .await
+                    .map_or_else(|_| request.0.clone(), |it| it.0),
+            )
         };
         without_cuts(join_all(all.iter().map(ask)).await)
     }

@@ -8,6 +8,7 @@ mod clock;
 mod config;
 mod connected;
 pub mod counters;
+mod crew;
 pub mod data_directory;
 mod error;
 pub mod files;
@@ -19,6 +20,7 @@ pub mod priority;
 
 pub use allowed_service::AllowedService;
 pub use config::{Config, OpenId, TlsFiles};
+pub use crew::Crew;
 pub use error::{Error, shortened};
 pub use ledger::Pages;
 pub use loan::{AttemptMemory, Loans};

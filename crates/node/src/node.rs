@@ -1,6 +1,7 @@
 //! What every subsystem of a node shares.
 
 use std::panic::AssertUnwindSafe;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub struct Node {
     pub stopped: CancellationToken,
     pub(crate) clock: crate::clock::Clock,
     pub(crate) volumes: Volumes,
+    pub(crate) failures: crate::crew::Failures,
+    pub(crate) disk_hangs: AtomicBool,
     /// The attempt under way, and the memory of the open records when it was first seen.
     pub(crate) at_attempt: parking_lot::Mutex<Option<(tessera_catalog::JobId, u64)>>,
 }
@@ -87,6 +90,8 @@ impl Node {
             counters,
             stopped: CancellationToken::new(),
             volumes: Volumes::default(),
+            failures: Default::default(),
+            disk_hangs: AtomicBool::new(false),
             at_attempt: Default::default(),
         });
         node.tell_weight_of_catalog();
@@ -127,6 +132,11 @@ impl Node {
         let catalog = self.consensus.read().boxed().await?;
         catalog.check_serving()?;
         Ok(catalog)
+    }
+
+    /// Fails while its disk hangs.
+    pub fn check_disk(&self) -> Result<(), Error> {
+        if self.disk_hangs.load(Relaxed) { Err(Error::unavailable("this node's disk hangs")) } else { Ok(()) }
     }
 
     /// Changes the catalog.

@@ -13,7 +13,7 @@ mod sorter;
 pub use self::hash_sorter::{HashSorter, HashedRecord};
 pub use self::list::{ListWriter, SortedList};
 pub use self::merge::Merge;
-pub use self::scratch::{Extent, Scratch, nameless_file};
+pub use self::scratch::{Extent, Scratch, nameless_file, scratch_bytes};
 pub use self::sorter::Sorter;
 
 /// What can be sorted: plain bytes of one size, such as `u64` or `[u64; 2]`.

@@ -3,9 +3,17 @@
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tessera_disk as disk;
 use xxhash_rust::xxh3::xxh3_64;
+
+static ALL_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// How much the [`Scratch`] files of this process take together.
+pub fn scratch_bytes() -> u64 {
+    ALL_BYTES.load(Relaxed)
+}
 
 /// A new file in `folder`, for a user who checks what is read back by other means.
 pub fn nameless_file(folder: &Path) -> io::Result<File> {
@@ -27,6 +35,14 @@ pub struct Extent {
     checksum: u64,
 }
 
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        // The room is back only once the file is closed.
+        drop(self.file.take());
+        ALL_BYTES.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
 impl Scratch {
     /// An empty one, which is to lie in `folder`.
     pub fn new(folder: &Path) -> Self {
@@ -39,6 +55,7 @@ impl Scratch {
         let file = self.file.take().map_or_else(|| nameless_file(&self.folder), Ok)?;
         disk::write(self.file.insert(file), offset, piece)?;
         self.bytes += piece.len() as u64;
+        ALL_BYTES.fetch_add(piece.len() as u64, Relaxed);
         Ok(Extent { offset, bytes: piece.len(), checksum: xxh3_64(piece) })
     }
 

@@ -400,6 +400,7 @@ impl Catalog {
         let draft = draft.ok_or_else(|| Refusal::UnknownDraft(name.to_owned()))?;
         self.end_runs_of(name);
         self.drafts.open.remove(name);
+        self.forget_parts_of(name);
         self.drafts.ended += 1;
         self.forget_rewritten(id);
         self.drop_old_versions();

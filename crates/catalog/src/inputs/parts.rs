@@ -54,6 +54,29 @@ impl Parts {
 }
 
 impl Catalog {
+    /// The id of a release for the draft with this `name` that has had some of its parts, unless the draft has it by now, or a later one of its source.
+    pub fn release_awaited_by(&self, name: &str) -> Option<(&String, &Parts)> {
+        let draft = self.draft(name).ok()?;
+        self.inputs.parts.iter().find(|(id, Parts { release, at_ms, .. })| {
+            let stands_for_it = |(other, it): &(&String, &std::sync::Arc<crate::Batch>)| {
+                it.source.is_replacing_file(other)
+                    && it.source.graph == release.graph
+                    && it.source.saved_ms > *at_ms
+            };
+            release.draft.as_deref() == Some(name)
+                && self.batch_seen_from(Some(name), id).is_none()
+                && !draft.contents().batches.iter().any(stands_for_it)
+        })
+    }
+
+    /// For a draft that has ended. The next of its `name` does not wait for them.
+    pub(crate) fn forget_parts_of(&mut self, name: &str) {
+        let is_its = |it: &(&String, &Parts)| it.1.release.draft.as_deref() == Some(name);
+        for id in Vec::from_iter(self.inputs.parts.iter().filter(is_its).map(|it| it.0.clone())) {
+            self.inputs.parts.remove(&id);
+        }
+    }
+
     pub(crate) fn change_parts(&mut self, id: &str, change: &PartsChange) -> Result<(), Refusal> {
         let all = &mut self.inputs.parts;
         match change {

@@ -88,6 +88,11 @@ impl Catalog {
         self.settings.standing.get(&(kind, hash(name))).filter(|it| it.name == name)?.value.as_deref()
     }
 
+    /// Whether the token with this `name` has been revoked.
+    pub fn is_revoked(&self, name: &str) -> bool {
+        self.known_values(SettingKind::Revoked, name).any(|it| it.is_some())
+    }
+
     /// The value of a revocation or a grant, and its last one in any history that the cluster is known to lack. An operator decides
     /// what becomes of that history, and must be one by both.
     pub fn known_values(&self, kind: SettingKind, name: &str) -> impl Iterator<Item = Option<&str>> {

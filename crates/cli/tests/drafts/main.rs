@@ -30,6 +30,7 @@ mod restored_drafts;
 mod restores;
 mod settings;
 mod sources;
+mod staged;
 mod steps;
 mod tags;
 mod three_ways;

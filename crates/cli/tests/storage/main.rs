@@ -24,6 +24,7 @@ mod last_copies;
 mod late;
 mod lost_chunks;
 mod lost_history;
+mod one_bad_node;
 mod operations;
 mod purged_imports;
 mod refills;

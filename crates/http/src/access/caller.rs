@@ -46,6 +46,11 @@ impl Caller {
         Ok(Self { reach: Reach { writable, ..granted.clone() }, identity, granted, audit })
     }
 
+    /// The name under which its token is revoked.
+    pub fn token_name(&self) -> Option<String> {
+        self.identity.name.clone()
+    }
+
     /// As a batch records it.
     pub fn sender(&self) -> String {
         let address = self.audit.address;

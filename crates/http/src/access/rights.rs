@@ -111,7 +111,7 @@ impl Identity {
     }
 
     pub fn is_revoked(&self, catalog: &Catalog) -> bool {
-        self.name.iter().any(|name| catalog.known_values(SettingKind::Revoked, name).any(|it| it.is_some()))
+        self.name.iter().any(|name| catalog.is_revoked(name))
     }
 
     /// Several grants add up: it may read what any of them reads, and change what any of them changes.

@@ -5,25 +5,30 @@
 
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, FileId, Fold, Purpose, Refusal, Remaining, Rewritten};
+use futures::future::join_all;
+use tessera_catalog::{Catalog, FileId, Fold, NodeId, Purpose, Refusal, Remaining, Rewritten};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
 use tessera_rdf::UNNAMED_GRAPH;
 
-use super::holder::{self, Placed, Scatter, Sift, Work};
+use super::holder::{self, Placed, Scatter, Sift, Spare, Work};
 use super::rows::{Pass, Survey};
 use crate::Uploads;
 use crate::content::clearing;
-use crate::holders::Holders;
+use crate::holders::{Holders, call};
 use crate::placing::Places;
 
 /// Chunks are put together up to this size in memory.
 const CHUNK_BYTES: u64 = 4 << 20;
-/// The disks must have this many times the room that the new chunks take.
-const ROOM_OVER_CHAIN: u64 = 3;
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fold) -> Result<(), Error> {
+/// If an earlier try `has_failed`, it does without the nodes that may be to blame.
+pub(super) async fn rewrite(
+    uploads: &Uploads,
+    graph: Option<&str>,
+    mut fold: Fold,
+    has_failed: bool,
+) -> Result<(), Error> {
     let node = &uploads.node;
     // A purge closes it, so the chunks must be listed after it was opened.
     let job = node.consensus.open(Purpose::Merge).await?;
@@ -36,13 +41,13 @@ pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fo
     let placed =
         (0..).zip(&chain).flat_map(|(place, (_, it))| it.chunks.iter().map(move |chunk| (place, *chunk)));
     let chunks = Vec::from_iter(placed.filter(|(_, chunk)| chunk.triples > 0));
-    let owners = Vec::from_iter(catalog.usable_nodes());
-    check_room(node, &catalog, &chunks, owners.len())?;
-
     let went: u64 = chain
         .iter()
         .filter_map(|(_, it)| Some(it.triples().saturating_sub(it.source.difference()?.came)))
         .sum();
+    check_room(node, &catalog, &chunks, went).await?;
+    let owners =
+        if has_failed { node.sound_nodes(&catalog).await } else { Vec::from_iter(catalog.usable_nodes()) };
     let pass @ Pass { count, .. } = Pass::first(went, owners.len(), node.config.memory().uploads / 4);
     let mut work = Work { job: job.id(), pass, owners };
     let (surveys, mut sent) = scatter(node, &catalog, &work, &chunks).await?;
@@ -111,14 +116,21 @@ async fn record(uploads: &Uploads, mut fold: Fold) -> Result<(), Error> {
     }
 }
 
-/// The disks fill alike, so the leader's stands for all.
-fn check_room(node: &Node, catalog: &Catalog, chunks: &[Placed], nodes: usize) -> Result<(), Error> {
-    let bytes: u64 = chunks.iter().map(|(_, chunk)| catalog.chunk_bytes(chunk)).sum();
-    let needed = ROOM_OVER_CHAIN * bytes * catalog.settings.copies().batch as u64 / nodes.max(1) as u64;
-    if nodes == 0 || node.files.store.room_bytes().is_ok_and(|room| room < needed) {
-        return Err(Error::unavailable("the disks lack the room to write a release whole"));
+/// Fails unless most disks can take their share of what is left of the `chunks`, of which so many rows `went`. Full ones are passed over.
+async fn check_room(node: &Node, catalog: &Catalog, chunks: &[Placed], went: u64) -> Result<(), Error> {
+    let (bytes, rows) = (chunks.iter())
+        .fold((0, 0), |(bytes, rows), (_, chunk)| (bytes + catalog.chunk_bytes(chunk), rows + chunk.triples));
+    let left_bytes = (bytes as f64 * rows.saturating_sub(2 * went) as f64 / rows.max(1) as f64) as u64;
+    let (nodes, copies) = (catalog.usable_nodes(), catalog.settings.copies().batch as u64);
+    let ask = |to: &NodeId| call(node, *to, &Spare);
+    let mut spare =
+        Vec::from_iter(join_all(Vec::from_iter(nodes.iter().map(ask))).await.into_iter().flatten());
+    spare.sort_unstable();
+    match spare.get(spare.len() / 2).is_some_and(|median| median * nodes.len() as u64 >= left_bytes * copies)
+    {
+        true => Ok(()),
+        false => Err(Error::unavailable("the disks lack the room to write a release whole")),
     }
-    Ok(())
 }
 
 /// Says what each chunk has, and how many deletions each owner has been sent.

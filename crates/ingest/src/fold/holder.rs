@@ -50,6 +50,15 @@ pub(super) struct Sift {
     pub number: u64,
 }
 
+/// Is answered with the bytes that the node can store and still take the next night.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Spare;
+
+impl Call for Spare {
+    const NAME: &'static str = "fold.spare";
+    type Reply = Result<u64, String>;
+}
+
 #[derive(Serialize, Deserialize)]
 struct Keep(JobId, u32, Vec<Entry>);
 
@@ -100,6 +109,7 @@ pub(super) fn start(uploads: &Arc<Uploads>) {
     let holder = Arc::new(Holder { uploads: uploads.clone(), jobs: Mutex::default() });
     uploads.node.answer(&holder, Holder::scatter);
     uploads.node.answer(&holder, Holder::sift);
+    uploads.node.answer(&holder, Holder::spare);
     uploads.node.answer(&holder, Holder::keep);
     uploads.node.answer(&holder, Holder::ask);
     uploads.node.spawn("forgetting folds", async move {
@@ -132,6 +142,11 @@ impl Holder {
     async fn read(&self, stored: tessera_catalog::Chunk) -> Result<Arc<Chunk>, Error> {
         let bytes = self.uploads.node.read_chunk(stored).await?;
         in_background(move || Chunk::decode(&bytes)).await?.map(Arc::new).map_err(Error::internal)
+    }
+
+    async fn spare(self: Arc<Self>, _: Spare) -> Result<u64, Error> {
+        let catalog = self.uploads.node.consensus.local();
+        Ok(self.uploads.node.files.on_disk(move |store| store.spare_bytes(&catalog)).await?)
     }
 
     async fn scatter(

@@ -100,7 +100,10 @@ impl Folder {
                     propose(node, &releases, InputCommand::Collect { releases: releases.clone() }).await
                 }
                 Step::Cover(fold) => commit(uploads, fold).await,
-                Step::Rewrite(fold) => Box::pin(chain::rewrite(uploads, graph.as_deref(), fold)).await,
+                Step::Rewrite(fold) => {
+                    let has_failed = self.pauses.contains_key(&graph);
+                    Box::pin(chain::rewrite(uploads, graph.as_deref(), fold, has_failed)).await
+                }
             };
             match outcome {
                 Ok(()) => _ = self.pauses.remove(&graph),

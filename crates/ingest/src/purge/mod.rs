@@ -124,7 +124,7 @@ async fn rewrite(
     let mut rewriter =
         Rewriter { files, job: job.id(), catalog, through, volumes, open: BTreeMap::new(), masks };
     let nodes = match has_failed {
-        true => uploads.node.connected_nodes(catalog).await,
+        true => uploads.node.sound_nodes(catalog).await,
         false => Vec::from_iter(catalog.usable_nodes()),
     };
     Box::pin(rewriter.take_out_dead_rows(nodes)).await?;

@@ -11,8 +11,8 @@ use tessera_peer::Channel;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use super::messages::{Answer, BUSY_EVERY, CHANNEL, Effort, Entries, Open, Step, Summary};
-use super::staging::check_room;
+use super::messages::{Answer, BUSY_EVERY, CHANNEL, Effort, Entries, Fault, Open, Step, Summary};
+use super::staged::discard;
 use super::steps::{Follower, Wish};
 use super::transfers::{Transfers, ended};
 use crate::Uploads;
@@ -23,13 +23,12 @@ pub(super) fn serve(uploads: &Arc<Uploads>) {
         let uploads = follower.clone();
         async move { _ = follow(uploads, channel).await }
     });
-    uploads.node.network.handle(move |Entries { comparison, message, bytes }| {
-        let (share, node) = (receiver.staged.shares.lock().get(&comparison).cloned(), receiver.node.clone());
+    uploads.node.network.handle(move |Entries { comparison, id, message, bytes }| {
+        let (inbox, uploads) = (receiver.staged.shares.lock().get(&comparison).cloned(), receiver.clone());
         let receive = move || {
             let entries =
                 wire::decode(&bytes).ok_or_else(|| io::Error::other("some hashes make no sense"))?;
-            check_room(&node)?;
-            share.ok_or_else(ended)?.receive(message, &entries)
+            inbox.ok_or_else(ended)?.receive(&uploads, id, message, &entries)
         };
         async { spawn_blocking(receive).await.map_err(|it| it.to_string())?.map_err(|it| it.to_string()) }
     });
@@ -59,10 +58,13 @@ impl Leader {
             }
         };
         let effort = std::mem::take(&mut *effort.lock());
-        let answer = outcome.map_or_else(
-            |it| Answer::Failed(it.to_string(), it.is_rejection()),
-            |it| Answer::Done(it, effort),
-        );
+        let answer = match outcome {
+            Ok(done) => Answer::Done(done, effort),
+            Err(error) if error.is_rejection() => Answer::Failed(error.to_string(), Fault::Release),
+            Err(error) => {
+                Answer::Failed(error.to_string(), if effort.is_cut { Fault::Link } else { Fault::Other })
+            }
+        };
         sender.send(&answer).await.ok()
     }
 }
@@ -88,16 +90,18 @@ async fn take_steps(uploads: Arc<Uploads>, channel: Channel, open: Open) -> Opti
     let mut leader = Leader { channel, wishes };
     let opening = async {
         let turn = turn.lock_owned().await;
+        // All leaders open their nodes in one order, so none waits for another that waits for it.
+        let memory = uploads.memory_to_compare(open.rows).await;
         let (follower, summary) = open_with(uploads.clone(), open, wish)?;
-        opened = Some((turn, follower));
+        opened = Some((turn, memory, follower));
         Ok(summary)
     };
     leader.answer(&Mutex::default(), opening).await?;
-    let (_turn, follower) = opened?;
-    uploads.staged.shares.lock().insert(comparison, follower.transfers.share.clone());
+    let (_turn, _memory, follower) = opened?;
+    uploads.staged.shares.lock().insert(comparison, follower.transfers.inbox());
     let follower = scopeguard::guard(follower, |it| {
         it.transfers.end();
-        uploads.staged.shares.lock().remove(&comparison);
+        discard((uploads.staged.shares.lock().remove(&comparison), it));
     });
     let effort = &follower.transfers.effort;
     loop {
@@ -111,7 +115,7 @@ async fn take_steps(uploads: Arc<Uploads>, channel: Channel, open: Open) -> Opti
             Step::Finish => leader.answer(effort, follower.finish()).await?,
             Step::WriteAll(keeps_own) => leader.answer(effort, follower.write_all(keeps_own)).await?,
             Step::DropRows => {
-                uploads.staged.with(&name, |it| it.drop_rows());
+                discard(uploads.staged.with(&name, |it| it.take_rows()));
                 return None;
             }
         }

@@ -18,9 +18,10 @@ use tessera_rdf::Piece;
 use tokio::time::timeout;
 
 use super::dealing::{KnownScopes, Tasks, rows_of};
-use super::messages::{Answer, CHANNEL, Effort, Open, SILENCE_MAX, Step, Stored, Summary, Written};
+use super::locating::{About, helpers};
+use super::messages::{Answer, CHANNEL, Effort, Fault, Open, SILENCE_MAX, Step, Stored, Summary, Written};
 use super::recalling::Recall;
-use super::staged::{File, Sent};
+use super::staged::{File, Sent, discard};
 use super::{Body, Located, Name};
 use crate::distinct::Distinct;
 use crate::sieve::Found;
@@ -57,6 +58,8 @@ struct Member {
     channel: Channel,
     /// Of its files.
     rows: u64,
+    /// Whether it, or a node that it has called, has been silent while it was up.
+    is_cut: bool,
 }
 
 impl Member {
@@ -66,7 +69,7 @@ impl Member {
         step: &(impl Serialize + Sync),
         tasks: &Mutex<Tasks>,
     ) -> Result<(T, Effort), Error> {
-        let (node, channel) = (self.node, &mut self.channel);
+        let (node, channel, mut fault) = (self.node, &mut self.channel, Fault::Link);
         let failed = |why: &dyn std::fmt::Display| {
             Error::unavailable(format!(
                 "{} could not compare the release: {why}",
@@ -88,12 +91,20 @@ impl Member {
                         sent.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
                     }
                     Answer::Done(done, effort) => return Ok((done, effort)),
-                    Answer::Failed(why, true) => return Err(Error::bad_input(why)),
-                    Answer::Failed(why, false) => return Err(failed(&why)),
+                    Answer::Failed(why, Fault::Release) => {
+                        fault = Fault::Release;
+                        return Err(Error::bad_input(why));
+                    }
+                    Answer::Failed(why, its) => {
+                        fault = its;
+                        return Err(failed(&why));
+                    }
                 }
             }
         };
-        own.while_up(node, exchange).await?
+        let outcome = own.while_up(node, exchange).await?;
+        self.is_cut = outcome.is_err() && matches!(fault, Fault::Link);
+        outcome
     }
 }
 
@@ -129,7 +140,7 @@ impl Uploads {
 impl Drop for Comparison {
     fn drop(&mut self) {
         if let Some(own) = &self.own_file {
-            self.uploads.staged.with(&self.name, |it| it.files.remove(own));
+            discard(self.uploads.staged.with(&self.name, |it| it.files.remove(own)));
         }
     }
 }
@@ -162,7 +173,9 @@ impl Comparison {
 
     /// Whether another try needs nothing of the sender.
     pub fn has_own_file(&self) -> bool {
-        self.own_file.is_some()
+        self.own_file
+            .as_ref()
+            .is_some_and(|own| self.uploads.staged.with(&self.name, |it| it.files.contains_key(own)))
     }
 
     /// Chooses the nodes, and has each get ready. Notes in the `state` what they have found so far, and gives how many rows are repeats.
@@ -176,12 +189,16 @@ impl Comparison {
         let (uploads, catalog) = (self.uploads.clone(), self.uploads.node.consensus.local());
         let leader =
             uploads.node.consensus.holder().ok_or_else(|| Error::unavailable("the node is starting"))?.node;
-        let count = (rows_of(&chunks_of(head)).div_ceil(ROWS_FOR_A_NODE) as usize).max(1);
+        let head_rows = rows_of(&chunks_of(head));
+        let count = (head_rows.div_ceil(ROWS_FOR_A_NODE) as usize).max(1);
         if let Some(own) = &self.own_file {
-            let others =
-                if count > 1 { uploads.look(&catalog, &self.name, None).await } else { BTreeMap::new() };
-            self.located.files =
-                others.into_keys().map(|it| (it, Vec::new())).chain([(leader, vec![own.clone()])]).collect();
+            let others = if count > 1 {
+                uploads.look(&catalog, &self.name, About::Keys).await
+            } else {
+                BTreeMap::new()
+            };
+            self.located.files = helpers(&others);
+            self.located.files.insert(leader, vec![own.clone()]);
         }
         let (usable, slow, files) =
             (catalog.usable_nodes(), uploads.node.consensus.slow_nodes(), &self.located.files);
@@ -199,17 +216,17 @@ impl Comparison {
         let (own, began) = (&uploads.node, Instant::now());
         let connect = |node: NodeId| async move {
             let to = addressee(&own.consensus.local(), node);
-            let channel = own.while_up(node, own.network.open(&to, CHANNEL)).await?;
-            let blame = |it| Error::unavailable(format!("{}: {it}", own.consensus.local().name(node)));
-            Ok::<_, Error>(Member { node, channel: channel.map_err(blame)?, rows: 0 })
+            let channel = own.persistently(node, || own.network.open(&to, CHANNEL)).await?;
+            Ok::<_, Error>(Member { node, channel, rows: 0, is_cut: false })
         };
+        let rows = (head_rows + self.located.sent.rows) / nodes.len() as u64;
         let (members, mut ends) =
             (try_join_all(Vec::from_iter(nodes.iter().copied().map(connect))).await?, Vec::new());
         for (number, mut member) in (0..).zip(members) {
             let node = member.node;
             let (first_chunk, name) = (FileId { job, number: state.many_file_numbers() }, self.name.clone());
             let (nodes, files) = (nodes.clone(), files.get(&node).cloned().unwrap_or_default());
-            let open = Open { comparison, leader, plan, nodes, number, name, files, first_chunk };
+            let open = Open { comparison, leader, plan, nodes, number, name, files, rows, first_chunk };
             let (summary, effort): (Summary, _) = member.ask(own, &open, &Mutex::default()).await?;
             ends.push((began.elapsed().as_millis() as u64, node, effort));
             self.members.push(Member { rows: summary.sent.rows, ..member });
@@ -249,9 +266,22 @@ impl Comparison {
                 Ok::<_, Error>((done, (began.elapsed().as_millis() as u64, member.node, effort)))
             }
         });
-        let (all, ends) = try_join_all(Vec::from_iter(steps)).await?.into_iter().unzip();
+        let outcome = try_join_all(Vec::from_iter(steps)).await;
+        if self.members.iter().any(|it| it.is_cut) {
+            self.leave_out_the_cut().await;
+        }
+        let (all, ends) = outcome?.into_iter().unzip();
         self.log_step(name, ends);
         Ok(all)
+    }
+
+    /// Ends the comparison. The next does without as few nodes as it takes for the rest to reach each other, whoever leads it.
+    async fn leave_out_the_cut(&mut self) {
+        let mut nodes = Vec::from_iter(self.members.drain(..).map(|it| it.node));
+        let connected = self.uploads.node.connected_nodes(&self.uploads.node.consensus.local()).await;
+        let catalog = self.uploads.node.consensus.local();
+        nodes.retain(|it| catalog.usable_nodes().contains(it) && !connected.contains(it));
+        self.uploads.look_at((&catalog, nodes), &self.name, About::CutOff).await;
     }
 
     /// Given after how many milliseconds each node ended it. The bytes are those of the mean node.

@@ -1,4 +1,6 @@
 //! Finds out which nodes have the files of a release, by asking them all. So any node takes any request, and no file is on record.
+//!
+//! A node is asked only about the files that the request names, so a sender's traffic does not grow with the other senders' parts.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -10,24 +12,31 @@ use tessera_api::Awaited;
 use tessera_catalog::{Catalog, NodeId};
 use tessera_consensus::addressee;
 use tessera_node::Error;
-use tessera_peer::Call;
+use tessera_peer::{Call, PeerError};
 
 use super::Name;
+use super::room::Lack;
 use super::senders::Sender;
-use super::staged::Sent;
+use super::staged::{File, Key, Sent, discard};
 use crate::{NewBatch, Uploads};
 
 const ASKING_TIME_MAX: Duration = Duration::from_secs(10);
+/// A node that has failed within this time is asked only once.
+const DOUBTED_FOR: Duration = Duration::from_secs(60);
 
 /// Where all the files of a release are.
 #[derive(Default)]
 pub struct Located {
-    pub(super) key: [u8; 16],
-    /// Each node that has answered, with the files that it is to read.
+    pub(super) key: Key,
+    /// Each node that can take part, with the files that it is to read.
     pub(super) files: BTreeMap<NodeId, Vec<String>>,
     pub(super) sent: Sent,
     /// What each of several senders has sent.
     pub(super) parts: Vec<Sent>,
+    /// The names of the tokens that have sent the files.
+    pub(crate) tokens: BTreeSet<String>,
+    /// For a sender that repeats its part of a saved release: its number, and that of all.
+    pub(crate) repeated_part: Option<(u32, u32)>,
 }
 
 impl Located {
@@ -37,19 +46,46 @@ impl Located {
     }
 }
 
+/// What a node is asked, or told, about a release.
+#[derive(Serialize, Deserialize)]
+pub(super) enum About {
+    /// Only the keys of its files, and whether it can help.
+    Keys,
+    /// Those with these names, or all.
+    Files(Option<BTreeSet<String>>),
+    /// The lists of the senders with these numbers.
+    Lists(BTreeSet<u32>),
+    /// This one has staged its files.
+    Sender(Sender),
+    /// A file has been staged with this content, so any other of its name is out of date.
+    Staged(String, Key, Sent),
+    /// It is cut off from some others, and is to leave the release to them.
+    CutOff,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Look {
     name: Name,
     /// Only the files with rows count.
     needs_rows: bool,
-    sender: Option<Sender>,
+    about: About,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Holding {
-    own_key: [u8; 16],
-    files: Vec<(String, [u8; 16], Sent)>,
+    own_key: Key,
+    /// How many of all its files have each.
+    keys: BTreeMap<Key, usize>,
+    pub can_help: bool,
+    files: Vec<(String, Held)>,
     pub senders: Vec<Sender>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Held {
+    key: Key,
+    sent: Sent,
+    token: Option<String>,
 }
 
 impl Call for Look {
@@ -66,60 +102,113 @@ pub(super) fn serve(uploads: &Arc<Uploads>) {
 }
 
 /// That of most files. Before there are any, all who ask take that of the first node.
-fn common_key(holdings: &BTreeMap<NodeId, Holding>) -> Option<[u8; 16]> {
+fn common_key(holdings: &BTreeMap<NodeId, Holding>) -> Option<Key> {
     let mut counts = BTreeMap::<_, usize>::new();
-    holdings.values().flat_map(|it| &it.files).for_each(|(_, key, _)| *counts.entry(*key).or_default() += 1);
+    holdings
+        .values()
+        .flat_map(|it| &it.keys)
+        .for_each(|(key, count)| *counts.entry(*key).or_default() += count);
     let most = counts.into_iter().max_by_key(|it| it.1);
     most.map(|it| it.0).or(holdings.values().next().map(|it| it.own_key))
 }
 
 impl Uploads {
-    async fn holding(&self, Look { name, needs_rows, sender }: Look) -> Result<Holding, Error> {
-        let (files, senders) = self.staged.with(&name, |release| {
-            release.senders.extend(sender.map(|it| (it.number, it)));
-            (release.files.clone(), release.senders.values().cloned().collect())
+    async fn holding(&self, Look { name, needs_rows, about }: Look) -> Result<Holding, Error> {
+        let (mut files, mut senders, mut keys) =
+            (Vec::<(String, Arc<File>)>::new(), Vec::new(), BTreeMap::new());
+        self.staged.with(&name, |release| {
+            match about {
+                About::Keys => {}
+                About::Files(names) => {
+                    let wanted =
+                        release.files.iter().filter(|it| names.as_ref().is_none_or(|all| all.contains(it.0)));
+                    files.extend(wanted.map(|(name, file)| (name.clone(), file.clone())));
+                    // The files that are sent next must have the key that is found now.
+                    release.key = None;
+                }
+                About::Lists(numbers) => {
+                    senders.extend(numbers.iter().filter_map(|it| release.senders.get(it)).cloned())
+                }
+                About::Sender(sender) => _ = release.senders.insert(sender.number, sender),
+                About::CutOff => {
+                    discard(release.leave(&name, Some(Lack::Links), &"it is cut off from other nodes"))
+                }
+                About::Staged(file, key, sent) => {
+                    if release.files.get(&file).is_some_and(|it| (it.key, it.sent) != (key, sent)) {
+                        discard(release.files.remove(&file));
+                    }
+                }
+            }
+            release.files.values().for_each(|it| *keys.entry(it.key).or_default() += 1);
         });
-        let screen = match needs_rows && !files.is_empty() {
-            true => Some(self.screen(&self.node.catalog().await?, &name).await?),
-            false => None,
-        };
-        let usable = files
-            .into_iter()
-            .filter(|(_, it)| screen.is_none() || it.rows.as_ref().map(|it| &it.screen) == screen.as_ref());
-        let files = usable.map(|(file_name, it)| (file_name, it.key, it.sent)).collect();
-        Ok(Holding { own_key: self.staged.key_for(&name), files, senders })
+        if needs_rows && !files.is_empty() {
+            let catalog = self.node.catalog().await?;
+            let screen = self.screen(&catalog, &name).await?;
+            files.retain(|(_, it)| {
+                it.rows.as_ref().is_some_and(|it| it.screen == screen)
+                    && !it.token.as_ref().is_some_and(|it| catalog.is_revoked(it))
+            });
+        }
+        let held = |file: &File| Held { key: file.key, sent: file.sent, token: file.token.clone() };
+        let files = files.into_iter().map(|(name, it)| (name, held(&it))).collect();
+        let has_room = self.node.files.store.room_bytes().is_ok_and(|it| it > 0);
+        let can_help = has_room && self.check_may_take(&name).is_ok();
+        Ok(Holding { own_key: self.staged.key_for(&name), keys, can_help, files, senders })
     }
 
-    /// What each node has that answers.
+    /// What each of the `nodes` has that answers.
+    pub(super) async fn look_at(
+        &self,
+        (catalog, nodes): (&Catalog, Vec<NodeId>),
+        name: &Name,
+        about: About,
+    ) -> BTreeMap<NodeId, Holding> {
+        let (own, look) =
+            (&self.node, &Look { name: name.clone(), needs_rows: name.needs_rows(catalog), about });
+        let ask = |node: NodeId| async move {
+            let to = addressee(catalog, node);
+            // It has no answer while it cannot read the catalog, which shows nothing about its files.
+            let call =
+                || async { own.network.call(&to, look, ASKING_TIME_MAX).await?.ok_or(PeerError::TimedOut) };
+            let reply = match own.since_failure(catalog, node).is_some_and(|it| it < DOUBTED_FOR) {
+                true => own.while_up(node, call()).await.ok().and_then(Result::ok),
+                false => own.persistently(node, call).await.ok(),
+            };
+            if reply.is_none() {
+                own.note_failure(node);
+            }
+            Some((node, reply?))
+        };
+        join_all(Vec::from_iter(nodes.into_iter().map(ask))).await.into_iter().flatten().collect()
+    }
+
+    /// The same for all that are up.
     pub(super) async fn look(
         &self,
         catalog: &Catalog,
         name: &Name,
-        sender: Option<Sender>,
+        about: About,
     ) -> BTreeMap<NodeId, Holding> {
-        let look = &Look { name: name.clone(), needs_rows: name.needs_rows(catalog), sender };
-        let ask = |node: NodeId| async move {
-            let to = addressee(catalog, node);
-            let reply = self.node.while_up(node, self.node.network.call(&to, look, ASKING_TIME_MAX)).await;
-            Some((node, reply.ok()?.ok()??))
-        };
-        let up = catalog.members.nodes().keys().copied().filter(|node| catalog.is_up(*node));
-        join_all(Vec::from_iter(up.map(ask))).await.into_iter().flatten().collect()
+        let up = catalog.members.nodes().keys().copied().filter(|node| catalog.is_up(*node)).collect();
+        self.look_at((catalog, up), name, about).await
     }
 
     /// The key for one more file of a release.
-    pub(super) async fn key_of(&self, catalog: &Catalog, name: &Name) -> [u8; 16] {
-        match name.saved_key(catalog) {
-            Some(key) => key,
-            None => common_key(&self.look(catalog, name, None).await).unwrap_or(self.staged.key_for(name)),
+    pub(super) async fn key_of(&self, catalog: &Catalog, name: &Name) -> Key {
+        if let Some(key) = name.saved_key(catalog).or_else(|| self.staged.with(name, |it| it.key)) {
+            return key;
         }
+        let key =
+            common_key(&self.look(catalog, name, About::Keys).await).unwrap_or(self.staged.key_for(name));
+        self.staged.with(name, |it| *it.key.insert(key))
     }
 
     /// Finds the files of the `new` batch, or else what is still to be sent. The `sender` counts only once all its own files are there.
     pub async fn locate(&self, new: &NewBatch, sender: Sender) -> Result<Result<Located, Awaited>, Error> {
         let (name, _) = (Name::of(new), new.scope()?);
         let catalog = self.node.catalog_with_batch(&name.id).await?;
-        let holdings = self.look(&catalog, &name, None).await;
+        let holdings =
+            self.look(&catalog, &name, About::Files(Some(sender.files.iter().cloned().collect()))).await;
         let (missing, located, _) = find(&holdings, name.saved_key(&catalog), &sender.files)?;
         match sender.count {
             _ if !missing.is_empty() => {
@@ -132,9 +221,10 @@ impl Uploads {
 }
 
 /// Those of the `wanted` files that no node has, where the others are, and what each of those has. Each is read by one node.
+/// If two nodes have different content under one name, nothing tells which came last, so that file is missing too.
 pub(super) fn find(
     holdings: &BTreeMap<NodeId, Holding>,
-    saved_key: Option<[u8; 16]>,
+    saved_key: Option<Key>,
     wanted: &[String],
 ) -> Result<(BTreeSet<String>, Located, Vec<Sent>), Error> {
     let mut missing = BTreeSet::from_iter(wanted.iter().cloned());
@@ -144,19 +234,26 @@ pub(super) fn find(
     let key = saved_key.or_else(|| common_key(holdings)).unwrap_or_default();
     let mut copies = HashMap::<_, Vec<_>>::new();
     for (node, holding) in holdings {
-        for (file, _, sent) in holding.files.iter().filter(|it| it.1 == key) {
-            copies.entry(file).or_default().push((*node, *sent));
+        for (file, held) in holding.files.iter().filter(|it| it.1.key == key) {
+            copies.entry(file).or_default().push((*node, held));
         }
     }
-    let files = holdings.keys().map(|node| (*node, Vec::new())).collect();
-    let (mut located, mut each) = (Located { key, files, ..Located::default() }, Vec::new());
+    copies.retain(|_, all| all.iter().all(|it| it.1.sent == all[0].1.sent));
+    let (mut located, mut each) =
+        (Located { key, files: helpers(holdings), ..Located::default() }, Vec::new());
     for file in wanted {
-        if let Some(&(node, sent)) = copies.get(file).and_then(|it| it.first()) {
+        if let Some(&(node, held)) = copies.get(file).and_then(|it| it.first()) {
             located.files.entry(node).or_default().push(file.clone());
-            located.sent.add(sent);
-            each.push(sent);
+            located.sent.add(held.sent);
+            located.tokens.extend(held.token.clone());
+            each.push(held.sent);
             missing.remove(file);
         }
     }
     Ok((missing, located, each))
+}
+
+/// The nodes that can help, as yet without files.
+pub(super) fn helpers(holdings: &BTreeMap<NodeId, Holding>) -> BTreeMap<NodeId, Vec<String>> {
+    holdings.iter().filter(|it| it.1.can_help).map(|(node, _)| (*node, Vec::new())).collect()
 }

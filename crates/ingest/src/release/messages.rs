@@ -31,6 +31,8 @@ pub(super) struct Open {
     pub number: u32,
     pub name: Name,
     pub files: Vec<String>,
+    /// About how many rows of both sides each node has.
+    pub rows: u64,
     /// It numbers its chunks on from this.
     pub first_chunk: FileId,
 }
@@ -110,6 +112,8 @@ pub(super) struct Effort {
     pub sent: u64,
     /// Of new chunks.
     pub written: u64,
+    /// Whether another node was up, and could not be reached.
+    pub is_cut: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,13 +122,23 @@ pub(super) enum Answer<T> {
     /// The leader replies with the next [`Task`], if there is one.
     WantsTask,
     Done(T, Effort),
-    /// The flag says whether it is the release that is at fault.
-    Failed(String, bool),
+    Failed(String, Fault),
+}
+
+/// What a step has failed for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Fault {
+    Release,
+    /// Another node is up, and has not answered.
+    Link,
+    Other,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Entries {
     pub comparison: u64,
+    /// The number of the node that sends them, and its own number for them. They count once, however often they come.
+    pub id: (u32, u64),
     pub message: Message,
     pub bytes: Bytes,
 }

@@ -4,7 +4,8 @@
 //! names all files [finds](locating) them, and [leads](leading) the [nodes](following) through the steps of [`tessera_difference`].
 //! Those write the chunks, and that request saves them as one batch, on condition that the head is still the one that was read.
 //!
-//! Nothing but that batch is durable. A node that fails ends the comparison, and only the files that it had must be sent again.
+//! Nothing but that batch is durable. A node that fails ends the comparison, and only the files that it had must be sent again. So must
+//! those of a node that lacks the [room] to compare them.
 
 mod dealing;
 mod following;
@@ -12,6 +13,7 @@ mod leading;
 mod locating;
 mod messages;
 mod recalling;
+mod room;
 mod senders;
 mod staged;
 mod staging;
@@ -19,6 +21,9 @@ mod steps;
 mod transfers;
 
 use std::sync::Arc;
+
+use tessera_catalog::Refusal;
+use tessera_consensus::GuardCheck;
 
 pub(crate) use self::leading::{Compared, Comparison, chunks_of};
 pub use self::locating::Located;
@@ -38,6 +43,25 @@ pub enum Body {
     Staged(Located),
 }
 
+impl Body {
+    fn located(&self) -> Option<&Located> {
+        if let Self::Staged(located) = self { Some(located) } else { None }
+    }
+
+    /// See [`Located::repeated_part`].
+    pub(crate) fn repeated_part(&self) -> Option<(u32, u32)> {
+        self.located()?.repeated_part
+    }
+
+    /// Refuses the release once the token of one of its staged files has been revoked.
+    pub(crate) fn guard(&self) -> GuardCheck {
+        let tokens = self.located().map(|it| it.tokens.clone()).unwrap_or_default();
+        Arc::new(move |now| {
+            if tokens.iter().any(|it| now.is_revoked(it)) { Err(Refusal::GuardsChanged) } else { Ok(()) }
+        })
+    }
+}
+
 /// Tells the files of one release from those of all others.
 #[derive(Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Name {
@@ -52,6 +76,11 @@ impl Name {
     fn of(new: &NewBatch) -> Self {
         let draft = new.draft.as_ref().map(|it| it.name.clone());
         Self { id: new.id.clone(), graph: new.graph.clone(), draft, resets: new.intent.resets }
+    }
+
+    /// Is the same for the releases that would follow each other.
+    fn source(&self) -> (Option<String>, Option<String>) {
+        (self.graph.clone(), self.draft.clone())
     }
 }
 

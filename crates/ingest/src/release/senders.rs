@@ -2,17 +2,22 @@
 //!
 //! Once the release is saved, its record tells each sender whether that had the same rows. The nodes may have forgotten the other senders by then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tessera_api::{Awaited, Parted, SenderNumber};
-use tessera_catalog::{Catalog, InputCommand, Parts, PartsChange, Refusal};
+use tessera_catalog::{Catalog, Health, InputCommand, NodeId, Parts, PartsChange, Refusal};
 use tessera_node::{Error, now_ms};
 
-use super::locating::{Located, find};
+use super::locating::{About, Located, find};
 use super::staged::Sent;
 use super::{Name, just_saved};
 use crate::{Uploads, without_ending};
+
+/// The other senders may have long ended, so a part counts as lost only once a node that does not answer has been asked for so long.
+const ABSENCE_MAX: Duration = Duration::from_secs(20);
+const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// One of those who send the files of a release.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,13 +51,14 @@ impl Sender {
         } else if parts.len() != self.count as usize || parts[self.number as usize] != own.sent {
             return Err(Refusal::Conflict(name.id.clone()).into());
         }
-        Ok(Located { sent: parts.iter().copied().sum(), parts, ..own })
+        let repeated_part = Some((self.number, self.count));
+        Ok(Located { sent: parts.iter().copied().sum(), parts, repeated_part, ..own })
     }
 }
 
 fn lost(parts: &[u32]) -> Error {
     Error::Gone(format!(
-        "nothing was saved, as files of these parts are no longer on any node that answers: {}. Send those parts again",
+        "nothing was saved, as files of these parts came with a token that has been revoked, or are no longer on any node that answers: {}. Send those parts again",
         Vec::from_iter(parts.iter().map(u32::to_string)).join(", ")
     ))
 }
@@ -60,6 +66,58 @@ fn lost(parts: &[u32]) -> Error {
 impl Uploads {
     pub(crate) async fn change_parts(&self, id: &str, change: PartsChange) -> Result<(), Error> {
         self.node.propose(InputCommand::Parts { release: id.to_owned(), change }.into()).await.map(drop)
+    }
+
+    /// The lists of files that a `record` stands for. Each of the `nodes` in turn is asked for those that are still missing.
+    async fn lists(
+        &self,
+        catalog: &Catalog,
+        (name, record): (&Name, &Parts),
+        mut nodes: Vec<NodeId>,
+    ) -> BTreeMap<u32, Vec<String>> {
+        let (mut lists, own) = (BTreeMap::new(), self.node.consensus.holder().map(|it| it.node));
+        nodes.sort_by_key(|it| Some(*it) != own);
+        for node in nodes {
+            let missing =
+                BTreeSet::from_iter(record.lists.keys().copied().filter(|it| !lists.contains_key(it)));
+            if missing.is_empty() {
+                break;
+            }
+            let holding = self.look_at((catalog, vec![node]), name, About::Lists(missing)).await;
+            let told = holding.into_values().flat_map(|it| it.senders);
+            let is_on_record = |it: &Sender| {
+                it.count == record.release.count && record.lists.get(&it.number) == Some(&it.list())
+            };
+            lists.extend(told.filter(is_on_record).map(|it| (it.number, it.files)));
+        }
+        lists
+    }
+
+    /// The files of all senders. Otherwise the parts that lack some, and whether a node that may come back has not answered.
+    async fn find_parts(
+        &self,
+        catalog: &Catalog,
+        (name, record): (&Name, &Parts),
+        sender: &Sender,
+    ) -> Result<Result<Located, (Vec<u32>, bool)>, Error> {
+        let holdings = self.look(catalog, name, About::Files(None)).await;
+        let mut lists = self.lists(catalog, (name, record), holdings.keys().copied().collect()).await;
+        lists.insert(sender.number, sender.files.clone());
+        let all = Vec::from_iter(lists.values().flatten().cloned());
+        let (missing, located, sent) = find(&holdings, name.saved_key(catalog), &all)?;
+        let is_lost =
+            |number: &u32| lists.get(number).is_none_or(|files| files.iter().any(|it| missing.contains(it)));
+        let parts = Vec::from_iter((0..sender.count).filter(is_lost));
+        if !parts.is_empty() {
+            let mut nodes = catalog.members.nodes().iter();
+            return Ok(Err((
+                parts,
+                nodes.any(|(node, it)| it.health != Health::Gone && !holdings.contains_key(node)),
+            )));
+        }
+        let mut sent = sent.into_iter();
+        let parts = lists.values().filter(|_| sender.count > 1).map(|it| sent.by_ref().take(it.len()).sum());
+        Ok(Ok(Located { parts: parts.collect(), ..located }))
     }
 
     /// For a `sender` whose `own` files are staged. Gives the files of all senders, or the numbers of those that have yet to come.
@@ -72,7 +130,7 @@ impl Uploads {
         let mut catalog = self.node.catalog_with_batch(&name.id).await?;
         if name.needs_rows(&catalog) {
             // Whoever finds this sender on record must be able to find its list.
-            self.look(&catalog, name, Some(sender.clone())).await;
+            self.look(&catalog, name, About::Sender(sender.clone())).await;
             let (graph, draft, number) = (name.graph.clone(), name.draft.clone(), sender.number);
             let release = Parted { graph, draft, again: name.resets, count: sender.count };
             let arrive = PartsChange::Arrive { release, number, list: sender.list(), at_ms: sender.at_ms };
@@ -100,21 +158,20 @@ impl Uploads {
             };
         }
 
-        let (holdings, key) = (self.look(&catalog, name, None).await, name.saved_key(&catalog));
-        let mut told = Vec::from_iter(holdings.values().flat_map(|it| &it.senders));
-        told.retain(|it| it.count == sender.count && record.lists.get(&it.number) == Some(&it.list()));
-        let lists = BTreeMap::from_iter(told.into_iter().chain([&sender]).map(|it| (it.number, &it.files)));
-        let all = Vec::from_iter(lists.values().copied().flatten().cloned());
-        let (missing, located, sent) = find(&holdings, key, &all)?;
-        let is_lost =
-            |number: &u32| lists.get(number).is_none_or(|files| files.iter().any(|it| missing.contains(it)));
-        let parts = Vec::from_iter((0..sender.count).filter(is_lost));
-        if parts.is_empty() {
-            let mut sent = sent.into_iter();
-            let parts =
-                lists.values().filter(|_| sender.count > 1).map(|it| sent.by_ref().take(it.len()).sum());
-            return Ok(Ok(Located { parts: parts.collect(), ..located }));
-        }
+        let began = Instant::now();
+        let parts = loop {
+            let now = self.node.with_batch(self.node.consensus.local(), &name.id).await?;
+            if !name.needs_rows(&now) {
+                return Err(just_saved());
+            }
+            match self.find_parts(&now, (name, record), &sender).await? {
+                Ok(located) => return Ok(Ok(located)),
+                Err((parts, is_any_absent)) if !is_any_absent || began.elapsed() > ABSENCE_MAX => {
+                    break parts;
+                }
+                Err(_) => tokio::time::sleep(ASK_EVERY).await,
+            }
+        };
         // Another sender may have been quicker, so that the nodes have dropped the rows.
         if !name.needs_rows(&*self.node.catalog_with_batch(&name.id).await?) {
             return Err(just_saved());

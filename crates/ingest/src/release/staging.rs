@@ -1,6 +1,5 @@
 //! Takes in one file of a release.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -10,13 +9,14 @@ use parking_lot::Mutex;
 use tessera_catalog::Catalog;
 use tessera_difference::{Hasher, Part};
 use tessera_failpoints::failpoint;
-use tessera_node::{Error, Node};
+use tessera_node::Error;
 use tessera_rdf::{Piece, UNNAMED_GRAPH};
 use tessera_writes::Masks;
 use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
 
 use super::Name;
+use super::locating::About;
+use super::room::{memory_bytes, on_own_thread};
 use super::staged::{File, Rows, Sent};
 use crate::content::Content;
 use crate::distinct::Distinct;
@@ -25,6 +25,8 @@ use crate::{Filter, NewBatch, Uploads};
 
 /// One thread at a time reads and unpacks a file, which takes over a quarter of its work.
 const THREADS_MAX: usize = 4;
+/// A file of fewer pieces waits for no other.
+const FREE_PIECES: usize = 2;
 
 /// All that decides which rows of a release are left out. A file that was staged under another must be sent again.
 #[derive(PartialEq)]
@@ -36,6 +38,7 @@ pub(super) struct Screen {
 
 /// A file that is coming in.
 struct Intake {
+    name: Name,
     hasher: Hasher,
     content: Content,
     /// There is no part if the release is saved already, so that it is only hashed.
@@ -43,28 +46,15 @@ struct Intake {
     has_part: bool,
 }
 
-/// For a part, or for a node's share in a comparison. Most of it is touched only for a huge structure of blank nodes.
-pub(super) fn memory_bytes(node: &Node) -> usize {
-    (node.config.memory().uploads / 2) as usize
-}
-
-/// Scratch files leave the disk's reserve alone.
-pub(super) fn check_room(node: &Node) -> io::Result<()> {
-    match node.files.store.room_bytes()? {
-        0 => Err(io::Error::other("the disk has no room to compare the release")),
-        _ => Ok(()),
-    }
-}
-
 impl Intake {
-    fn take(&self, piece: Piece, node: &Node) -> Result<(), Error> {
+    fn take(&self, piece: Piece, uploads: &Uploads) -> Result<(), Error> {
         let chunk = piece.parse()?;
         self.content.check(&chunk)?;
         let sifted = self.content.sieve.as_ref().map(|it| it.sifted(&chunk)).transpose()?.flatten();
         let as_sent = (sifted.is_some() || !self.has_part).then(|| self.hasher.rows_of(&chunk));
         let (as_sent, chunk) = (as_sent.transpose().map_err(Error::internal)?, sifted.unwrap_or(chunk));
         self.content.note_imports(&chunk);
-        node.counters.parsed_triples.add(chunk.triples.len() as u64);
+        uploads.node.counters.parsed_triples.add(chunk.triples.len() as u64);
         let is_kept = self.has_part && !chunk.triples.is_empty();
         let hashed = is_kept
             .then(|| self.hasher.hash(chunk))
@@ -76,7 +66,7 @@ impl Intake {
         sent.add(Sent { rows: rows.len() as u64, sum: rows.iter().fold(0, |sum, it| sum.wrapping_add(*it)) });
         distinct.add(rows);
         let Some(part) = part.as_mut().filter(|_| is_kept) else { return Ok(()) };
-        check_room(node).and_then(|()| part.push(&hashed)).map_err(Error::unavailable)
+        uploads.check_room(&self.name).and_then(|()| part.push(&hashed)).map_err(Error::unavailable)
     }
 }
 
@@ -105,7 +95,9 @@ impl Uploads {
         let file = self.take_in(&catalog, new, key, pieces).await?;
         let filtered = file.rows.as_ref().and_then(|it| it.sieve.as_ref()?.filtered());
         let triples = file.sent.rows - filtered.map_or(0, |it| it.triples);
+        let staged = About::Staged(file_name.to_owned(), key, file.sent);
         self.staged.insert(&name, file_name, file)?;
+        self.look(&self.node.consensus.local(), &name, staged).await;
         failpoint("release-after-file");
         Ok(tessera_api::Batch { batch: name.id, triples, version: 0, sequence: 0, left_out: None })
     }
@@ -121,7 +113,11 @@ impl Uploads {
         let name = Name::of(new);
         let (screen, has_part) = (self.screen(catalog, &name).await?, name.needs_rows(catalog));
         if has_part {
-            check_room(&self.node).map_err(Error::unavailable)?;
+            self.staged.with(&name, |it| it.begin_file());
+            self.node.check_disk()?;
+            self.make_room().await;
+            self.check_may_take(&name)?;
+            self.check_room(&name).map_err(Error::unavailable)?;
         }
         let mut content = new.content()?;
         let is_screened = !(screen.filter.is_empty() && screen.masks.is_empty());
@@ -140,19 +136,20 @@ impl Uploads {
         }
         let part = has_part.then(|| Part::new(&self.node.config.data, memory_bytes(&self.node)));
         let so_far = Mutex::new((part, Sent::default(), Distinct::default()));
-        let intake = Arc::new(Intake { hasher: Hasher::new(key), content, so_far, has_part });
+        let intake = Arc::new(Intake { name, hasher: Hasher::new(key), content, so_far, has_part });
         self.take_pieces(&intake, pieces).await?;
 
         let (core, (part, sent, distinct)) =
             (self.cores.clone().acquire_owned().await, std::mem::take(&mut *intake.so_far.lock()));
         let seal = move || (part.map(|it| it.seal(&Hasher::new(key))).transpose(), core).0;
-        let part = spawn_blocking(seal).await.map_err(Error::internal)?.map_err(Error::unavailable)?;
+        let part = on_own_thread(seal).await?.map_err(Error::unavailable)?;
         if self.node.consensus.local().inputs.last_purge().version != screen.last_purge {
             return Err(Error::unavailable("there was a purge while the file came"));
         }
         let (imports, sieve) = (intake.content.take_imports(), intake.content.sieve.clone());
         Ok(File {
             key,
+            token: new.intent.token.clone(),
             sent,
             rows: part.map(|part| Rows { part: part.into(), distinct, imports, screen, sieve }),
         })
@@ -167,7 +164,15 @@ impl Uploads {
         intake: &Arc<Intake>,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(), Error> {
-        let pieces = Arc::new(Mutex::new(pieces.fuse().enumerate()));
+        let (uploads, runtime, mut place, mut pieces) =
+            (self.clone(), Handle::current(), None, pieces.fuse());
+        let in_turn = (0..).map_while(move |number: usize| {
+            if number >= FREE_PIECES {
+                runtime.block_on(uploads.until_file_may_go_on(&mut place));
+            }
+            pieces.next().map(|piece| (number, piece))
+        });
+        let pieces = Arc::new(Mutex::new(in_turn.fuse()));
         let has_ended = scopeguard::guard(Arc::new(AtomicBool::new(false)), |it| it.store(true, Relaxed));
         // The other threads may be waiting for a sender that has stalled.
         let (failed, mut failures) = tokio::sync::mpsc::unbounded_channel();
@@ -176,7 +181,7 @@ impl Uploads {
             let (uploads, intake, pieces, has_ended) =
                 (self.clone(), intake.clone(), pieces.clone(), Arc::clone(&has_ended));
             let (failed, parsing, runtime) = (failed.clone(), parsing.clone(), Handle::current());
-            spawn_blocking(move || {
+            on_own_thread(move || {
                 loop {
                     let mut pieces = pieces.lock();
                     let (number, piece) = (!has_ended.load(Relaxed)).then(|| pieces.next())??;
@@ -185,7 +190,7 @@ impl Uploads {
                     let _core = runtime.block_on(uploads.cores.acquire());
                     let taken = piece.and_then(|mut piece| {
                         let _room = piece.take_room();
-                        intake.take(piece, &uploads.node)
+                        intake.take(piece, &uploads)
                     });
                     if let Err(error) = taken {
                         has_ended.store(true, Relaxed);
@@ -197,7 +202,7 @@ impl Uploads {
         let threads = try_join_all(Vec::from_iter(threads));
         drop(failed);
         let Some(mut first) = failures.recv().await else {
-            return threads.await.map(drop).map_err(Error::internal);
+            return threads.await.map(drop);
         };
         drop(parsing.write().await);
         while let Ok(other) = failures.try_recv() {

@@ -12,10 +12,9 @@ use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_rdf::PackedChunk;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
 
 use super::messages::{Stored, Task, Written};
-use super::staging::{check_room, memory_bytes};
+use super::room::{memory_bytes, on_own_thread};
 use super::transfers::{HeadChunks, Place, Transfers, ended};
 use crate::sieve::{Found, Pass, Sieve};
 
@@ -53,14 +52,11 @@ impl Follower {
         let shared = Arc::new((self.clone(), Mutex::new(items.into_iter()), work));
         let tasks = (0..threads).map(|_| {
             let shared = shared.clone();
-            let task = spawn_blocking(move || {
-                (shared.2)(&shared.0, &mut std::iter::from_fn(|| shared.1.lock().next()))
+            let task = on_own_thread(move || {
+                let done = (shared.2)(&shared.0, &mut std::iter::from_fn(|| shared.1.lock().next()));
+                done.map_err(|it| shared.0.transfers.blame(it))
             });
-            async {
-                task.await
-                    .map_err(Error::internal)?
-                    .map_err(|it| it.downcast().unwrap_or_else(Error::unavailable))
-            }
+            async { task.await? }
         });
         let done = try_join_all(Vec::from_iter(tasks)).await?;
         self.transfers.finish().await.map(|()| done)
@@ -101,7 +97,7 @@ impl Follower {
                 part.chunks().take(number).try_for_each(|earlier| left.push(&hasher.hash(earlier?)?))?;
             }
             if let Some(left) = &mut left {
-                check_room(node)?;
+                self.transfers.check_room()?;
                 left.push(&hasher.hash(sifted.unwrap_or(chunk))?)?;
             }
         }

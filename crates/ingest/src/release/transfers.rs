@@ -1,8 +1,10 @@
 //! What a node sends, reads and writes in a comparison. Its threads wait for none of that while it keeps up.
 //!
 //! Invariant: a step is answered only once all that it has sent has [arrived](Transfers::finish).
+//!
+//! What fails elsewhere is an [`Error`] inside the `io::Error`. Any other is the fault of this node's disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -24,9 +26,9 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Name;
 use super::messages::{Effort, Entries, Open, SILENCE_MAX, Stored, Written};
-
-use super::staging::{check_room, memory_bytes};
+use super::room::memory_bytes;
 use crate::Uploads;
 use crate::placing::Places;
 
@@ -43,7 +45,7 @@ pub(super) struct Transfers {
     pub open: Open,
     pub share: Arc<Share>,
     pub written: Arc<Mutex<Written>>,
-    pub effort: Mutex<Effort>,
+    pub effort: Arc<Mutex<Effort>>,
     pub runtime: Handle,
     /// Each node, with the room for messages to it.
     others: Vec<(Addressee, Arc<Semaphore>)>,
@@ -51,6 +53,7 @@ pub(super) struct Transfers {
     under_way: Mutex<JoinSet<io::Result<()>>>,
     places: OnceLock<Places>,
     chunks_made: AtomicU64,
+    messages_sent: AtomicU64,
     has_ended: AtomicBool,
 }
 
@@ -61,8 +64,38 @@ pub(super) struct HeadChunks {
     file: Scratch,
 }
 
+/// Takes what the other nodes send to a share.
+pub(super) struct Inbox {
+    name: Name,
+    share: Arc<Share>,
+    /// It is held while a message is taken, so a repeat is not answered before the first is in.
+    received: Mutex<HashSet<(u32, u64)>>,
+}
+
+fn elsewhere(why: impl std::fmt::Display) -> io::Error {
+    io::Error::other(Error::unavailable(why))
+}
+
 pub(super) fn ended() -> io::Error {
-    io::Error::other("the comparison has ended")
+    elsewhere("the comparison has ended")
+}
+
+impl Inbox {
+    pub fn receive(
+        &self,
+        uploads: &Uploads,
+        id: (u32, u64),
+        message: Message,
+        entries: &[Entry],
+    ) -> io::Result<()> {
+        let mut received = self.received.lock();
+        if !received.contains(&id) {
+            let taken = uploads.check_room(&self.name).and_then(|()| self.share.receive(message, entries));
+            taken.inspect_err(|error| uploads.give_up_files(&self.name, error))?;
+            received.insert(id);
+        }
+        Ok(())
+    }
 }
 
 impl Transfers {
@@ -72,17 +105,34 @@ impl Transfers {
             share: Share::new(open.plan, open.number, &uploads.node.config.data, memory_bytes(&uploads.node))
                 .into(),
             written: Arc::default(),
-            effort: Mutex::default(),
+            effort: Arc::default(),
             runtime: Handle::current(),
             others: open.nodes.iter().map(other).collect(),
             writes: Semaphore::new(WRITES_AT_ONCE).into(),
             under_way: Mutex::default(),
             places: OnceLock::new(),
             chunks_made: AtomicU64::new(0),
+            messages_sent: AtomicU64::new(0),
             has_ended: AtomicBool::new(false),
             uploads,
             open,
         }
+    }
+
+    pub fn inbox(&self) -> Arc<Inbox> {
+        Inbox { name: self.open.name.clone(), share: self.share.clone(), received: Mutex::default() }.into()
+    }
+
+    pub fn check_room(&self) -> io::Result<()> {
+        self.uploads.check_room(&self.open.name)
+    }
+
+    /// What the leader is told of an `error` in a step.
+    pub fn blame(&self, error: io::Error) -> Error {
+        error.downcast().unwrap_or_else(|error| {
+            self.uploads.give_up_files(&self.open.name, &error);
+            Error::unavailable(error)
+        })
     }
 
     pub fn own(&self) -> NodeId {
@@ -108,7 +158,7 @@ impl Transfers {
             (self.runtime.block_on(room.clone().acquire_owned()), self.under_way.lock());
         self.may_go_on()?;
         while let Some(outcome) = under_way.try_join_next() {
-            outcome??;
+            outcome.map_err(elsewhere)??;
         }
         under_way.spawn_on(async move { (work.await, permit).0 }, &self.runtime);
         Ok(())
@@ -127,15 +177,20 @@ impl Transfers {
         self.may_go_on()?;
         let node = self.uploads.node.clone();
         if to == self.open.number {
-            return check_room(&node).and_then(|()| self.share.receive(message, entries));
+            return self.check_room().and_then(|()| self.share.receive(message, entries));
         }
-        let call = Entries { comparison: self.open.comparison, message, bytes: wire::encode(entries).into() };
+        let id = (self.open.number, self.messages_sent.fetch_add(1, Relaxed));
+        let call =
+            Entries { comparison: self.open.comparison, id, message, bytes: wire::encode(entries).into() };
         self.effort.lock().sent += call.bytes.len() as u64;
         let ((addressee, room), other) = (self.others[to as usize].clone(), self.open.nodes[to as usize]);
+        let effort = self.effort.clone();
         self.begin(&room, async move {
-            let reply = node.while_up(other, node.network.call(&addressee, &call, SILENCE_MAX)).await;
-            let blame = |why| io::Error::other(format!("{}: {why}", node.consensus.local().name(other)));
-            reply.map_err(io::Error::other)?.map_err(|it| it.to_string()).flatten().map_err(blame)
+            let reply = node.persistently(other, || node.network.call(&addressee, &call, SILENCE_MAX)).await;
+            effort.lock().is_cut |= reply.is_err() && node.consensus.local().is_up(other);
+            reply
+                .map_err(elsewhere)?
+                .map_err(|why| elsewhere(format!("{}: {why}", node.consensus.local().name(other))))
         })
     }
 
@@ -149,7 +204,7 @@ impl Transfers {
         };
         let mut ahead = stream::iter(chunks).map(read).buffered(READS_AHEAD);
         std::iter::from_fn(move || self.runtime.block_on(ahead.next())).map(|read| {
-            let (stored, bytes) = self.may_go_on().and(read?.map_err(io::Error::other))?;
+            let (stored, bytes) = self.may_go_on().and(read.map_err(elsewhere)?.map_err(elsewhere))?;
             let (is_far, mut effort) = (self.is_far(&stored), self.effort.lock());
             effort.read += bytes.len() as u64;
             effort.fetched += u64::from(is_far) * bytes.len() as u64;
@@ -214,6 +269,7 @@ impl HeadChunks {
 
     pub fn push(&mut self, transfers: &Transfers, stored: Stored, bytes: &[u8]) -> io::Result<()> {
         if transfers.is_far(&stored) {
+            transfers.check_room()?;
             self.fetched.insert(self.stored.len(), self.file.append(bytes)?);
         }
         self.stored.push(stored);

@@ -388,8 +388,9 @@ impl Uploads {
         if new.is_some() && saved.is_none() {
             catalog.check_not_in_other_draft(draft.as_deref(), id)?;
         }
+        let share = new.and_then(|it| it.body.repeated_part()).unwrap_or((0, 1));
         let unreadable = match saved {
-            Some(saved) if !self.can_read(&catalog, id, saved).await? => Some(saved.clone()),
+            Some(saved) if !self.can_read_share(&catalog, (id, saved), share).await? => Some(saved.clone()),
             _ => None,
         };
         unreadable.iter().for_each(|it| content.clear_graphs(it.source.graphs_of_quads()));

@@ -3,6 +3,8 @@
 //! Only a purge deletes the chunks of patches and withdrawn files, and it first builds the closure anew beside the old one. So uploads leave room for that. A disk that is
 //! already short of it must still take the next night. There they get a quarter of the room between two versions, down to a tenth of the disk.
 //! They do not while a purge would free much, since the last chance of one would pass unnoticed. Only trying it shows whether it fits.
+//!
+//! This is the one estimate of room for uploads, staged files and folds. Scratch files count as free, since they go before a purge needs their room.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,6 +31,11 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// That of what a purge would free, which reads volumes.
 const ESTIMATE_LASTS: Duration = Duration::from_secs(30);
 
+/// A disk is short of room below this.
+fn with_margin(needed_bytes: u64) -> u64 {
+    needed_bytes / 2 * 3
+}
+
 /// Tells the catalog while this disk has under one and a half times the room that a night needs, so that `status` on any node warns of it.
 pub(super) async fn keep_warning(node: Arc<Node>) {
     loop {
@@ -37,7 +44,7 @@ pub(super) async fn keep_warning(node: Arc<Node>) {
         let Some(said) = catalog.members.nodes().get(&me).map(|it| it.short_of_room) else { continue };
         let Ok(now) = node.files.on_disk(move |store| store.outlook(&catalog)).await else { continue };
         // It lasts until there is a little more than is wanted, and its figures change only by steps.
-        let wanted = now.needed_bytes / 2 * 3;
+        let wanted = with_margin(now.needed_bytes);
         let short = Some(now).filter(|_| now.room_bytes < wanted + said.map_or(0, |_| wanted / 16));
         let is_alike = |(said, now): (ShortOfRoom, ShortOfRoom)| {
             said.room_bytes.abs_diff(now.room_bytes).max(said.needed_bytes.abs_diff(now.needed_bytes))
@@ -93,7 +100,7 @@ impl Headroom {
 impl FileStore {
     /// The room that is left, and what a night needs of it: scratch for the largest source, and what uploads must leave.
     fn outlook(&self, catalog: &Catalog) -> Result<ShortOfRoom, FileError> {
-        let room_bytes = self.room_bytes()?;
+        let room_bytes = self.room_bytes()? + tessera_spill::scratch_bytes();
         let mut headroom = Headroom::new(catalog, &fs4::statvfs(&self.root)?, room_bytes);
         let rows = catalog.inputs.largest_release().min(catalog.latest().triples);
         let scratch = SCRATCH_BYTES_PER_ROW * rows / catalog.usable_nodes().len().max(1) as u64;
@@ -109,6 +116,17 @@ impl FileStore {
         Ok(ShortOfRoom { room_bytes, needed_bytes })
     }
 
+    /// Whether the next night would lack room if the present scratch files stayed.
+    pub fn is_short_for_a_night(&self, catalog: &Catalog) -> Result<bool, FileError> {
+        Ok(self.room_bytes()? < with_margin(self.outlook(catalog)?.needed_bytes))
+    }
+
+    /// How much the cluster's own work may store here, and still leave the room for a night.
+    pub fn spare_bytes(&self, catalog: &Catalog) -> Result<u64, FileError> {
+        let ShortOfRoom { room_bytes, needed_bytes } = self.outlook(catalog)?;
+        Ok((room_bytes + self.unused_bytes(catalog)).saturating_sub(needed_bytes))
+    }
+
     /// Whether a file that this node has made is part of a client's batch.
     pub(super) fn is_of_upload(&self, id: FileId) -> bool {
         self.catalog()
@@ -118,7 +136,11 @@ impl FileStore {
     /// Refuses such a file if it would leave too little room.
     pub(super) fn admit_upload(&self, bytes: u64) -> Result<(), FileError> {
         let Some(catalog) = self.catalog() else { return Ok(()) };
-        let (room_bytes, disk) = (self.room_bytes()?, fs4::statvfs(&self.root)?);
+        let (free_bytes, disk) = (self.room_bytes()?, fs4::statvfs(&self.root)?);
+        if bytes > free_bytes {
+            return Err(FileError::Full);
+        }
+        let room_bytes = free_bytes + tessera_spill::scratch_bytes();
         let (version, mut headroom) = (catalog.latest().version, self.headroom.lock());
         headroom.take_if(|it| it.version < version);
         let headroom = headroom.get_or_insert_with(|| Headroom::new(&catalog, &disk, room_bytes));
@@ -126,8 +148,7 @@ impl FileStore {
             Ok(())
         } else if self.is_purge_due(&catalog, headroom) {
             let mut collected = *headroom;
-            let fits =
-                bytes <= room_bytes && collected.take(bytes, room_bytes + self.unused_bytes(&catalog), true);
+            let fits = collected.take(bytes, room_bytes + self.unused_bytes(&catalog), true);
             headroom.taken_bytes = collected.taken_bytes;
             fits.then_some(()).ok_or(FileError::PurgeDue)
         } else {
@@ -158,7 +179,11 @@ impl FileStore {
 /// be more than all the room.
 fn own_disk_bytes(catalog: &Catalog, total_bytes: u64, available_bytes: u64) -> u64 {
     let stored = catalog.files.recorded().values().map(|file| file.bytes * file.holders.len() as u64);
-    total_bytes.min(available_bytes + stored.sum::<u64>() / catalog.members.nodes().len().max(1) as u64)
+    total_bytes.min(
+        available_bytes
+            + tessera_spill::scratch_bytes()
+            + stored.sum::<u64>() / catalog.members.nodes().len().max(1) as u64,
+    )
 }
 
 /// A rebuild deals out the partitions anew, so what this node has now does not matter.

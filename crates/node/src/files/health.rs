@@ -34,6 +34,7 @@ pub(super) async fn keep_watching(node: Arc<Node>) {
         loop {
             sleep(disk::LOOK_EVERY).await;
             let hang = disk::hangs().then(|| "hangs".to_owned());
+            node.disk_hangs.store(hang.is_some(), std::sync::atomic::Ordering::Relaxed);
             node.consensus.set_disk_fault(hang.or_else(|| refusal.lock().clone()));
         }
     };

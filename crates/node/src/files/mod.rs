@@ -93,7 +93,7 @@ impl Files {
 
     /// Checks a whole local file, and returns its size. A corrupt or foreign one is discarded. Only this node's own
     /// catalog can call a file foreign; one that is not on record is held against its trailer. That is mostly a new chunk, which keeps its place in the page cache.
-    fn verify_local(&self, id: FileId) -> impl Future<Output = Result<u64, FileError>> + use<> {
+    pub fn verify_local(&self, id: FileId) -> impl Future<Output = Result<u64, FileError>> + use<> {
         let is_on_record = self.catalog.borrow().files.recorded().contains_key(&id);
         self.check_local(id, if is_on_record { FileStore::verify } else { FileStore::scrub })
     }

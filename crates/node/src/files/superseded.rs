@@ -57,7 +57,10 @@ impl Emptied {
     /// Takes the next older `batch`, whose chunks have so many `bytes`. Returns what is freed on its account.
     fn pass(&mut self, batch: &Batch, bytes: u64) -> u64 {
         let Source { kind, graph, traces, .. } = &batch.source;
-        if batch.withdrawn.is_some() {
+        // A release that a fold has covered goes by itself, once further nights have made new versions.
+        if batch.covered_in().is_some() {
+            return 0;
+        } else if batch.withdrawn.is_some() {
             return bytes;
         }
         let replaced = (*kind == BatchKind::Replace).then(|| graph.as_deref().unwrap_or(UNNAMED_GRAPH));

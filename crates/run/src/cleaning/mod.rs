@@ -1,7 +1,7 @@
 //! The leader has the holders of a closure [clean](tessera_store::Partition::cleaned) it for a purge. It reads no segment itself.
 //!
 //! Each partition has one worker. The workers first note which terms their partitions use, then each fetches from all others what they
-//! know of its own terms, and writes its partitions. Any failure starts the closure again.
+//! know of its own terms, and writes its partitions. A worker that fails starts the closure again, without that node.
 
 mod worker;
 
@@ -9,8 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, Cleaned, ClosureFiles, FileId, InputCommand, NodeId, Purpose, ToClean};
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
@@ -59,28 +57,25 @@ async fn keep_cleaning(node: Arc<Node>) {
 }
 
 /// The workers of one closure.
-struct Crew<'a> {
+struct Workers<'a> {
     node: &'a Node,
     shares: Vec<Share>,
     /// The node for each partition.
     workers: Vec<NodeId>,
 }
 
-impl Crew<'_> {
+impl Workers<'_> {
     /// Makes a call for each partition, and gives the replies in their order.
     async fn for_each<C, T>(&self, request: impl Fn(Share) -> C) -> Result<Vec<T>, Error>
     where
         C: Call<Reply = Result<T, String>>,
     {
-        let request = &request;
-        let of_each = Vec::from_iter(BTreeSet::from_iter(&self.workers).into_iter().map(|&to| {
-            let own = Vec::from_iter((0..self.shares.len()).filter(|it| self.workers[*it] == to));
-            let ask = move |at: usize| async move {
-                Ok::<_, Error>((at, call(self.node, to, &request(self.shares[at].clone())).await?))
-            };
-            stream::iter(own).map(ask).buffer_unordered(self.node.config.workers).try_collect::<Vec<_>>()
-        }));
-        Ok(BTreeMap::from_iter(try_join_all(of_each).await?.into_iter().flatten()).into_values().collect())
+        let (node, tasks) = (self.node, Vec::from_iter(self.workers.iter().map(|it| vec![*it])));
+        let ask = |at: usize, to| {
+            let request = request(self.shares[at].clone());
+            async move { call(node, to, &request).await }
+        };
+        node.share_all((node.config.workers, &tasks), ask).await
     }
 
     /// Has each worker learn from all others which of its terms are in use.
@@ -93,12 +88,12 @@ impl Crew<'_> {
     /// And then from those which of all terms are.
     async fn spread(&self) -> Result<(), Error> {
         let fetch = Fetch { job: self.shares[0].job, from: self.workers.iter().copied().zip(0..).collect() };
-        let calls = BTreeSet::from_iter(&self.workers).into_iter().map(|to| call(self.node, *to, &fetch));
-        try_join_all(Vec::from_iter(calls)).await.map(drop)
+        let tasks = Vec::from_iter(BTreeSet::from_iter(&self.workers).into_iter().map(|it| vec![*it]));
+        self.node.share_all((1, &tasks), |_, to| call(self.node, to, &fetch)).await.map(drop)
     }
 }
 
-/// If a try `has_failed`, two nodes may be cut apart, or a disk may be full.
+/// If a try `has_failed`, it does without the nodes that may be to blame.
 async fn clean(
     node: &Node,
     catalog: &Catalog,
@@ -110,20 +105,16 @@ async fn clean(
     let (count, mut loads) = (closure.partitions.len(), BTreeMap::<NodeId, usize>::new());
     let (mut shares, mut keepers, mut apart) = (Vec::new(), Vec::new(), BTreeSet::new());
     if has_failed {
-        let connected = node.connected_nodes(catalog).await;
-        apart.extend(catalog.usable_nodes().into_iter().filter(|it| !connected.contains(it)));
-        let is_full = |it: &&NodeId| catalog.members.nodes()[*it].short_of_room.is_some();
-        let full = Vec::from_iter(connected.iter().filter(is_full).copied());
-        let are_few = 2 * full.len() < connected.len();
-        apart.extend(full.into_iter().filter(|_| are_few));
+        let sound = node.sound_nodes(catalog).await;
+        apart.extend(catalog.usable_nodes().into_iter().filter(|it| !sound.contains(it)));
     }
     for (partition, segments) in closure.partitions.iter().enumerate() {
         let segments = segments.iter().filter_map(|id| catalog.label(*id)).collect();
         shares.push(Share { job, partition, partitions: count, segments });
         keepers.push(choose_keepers((node, catalog), closure, partition, &apart, &mut loads)?);
     }
-    let crew = Crew { node, shares, workers: keepers.iter().map(|it| it[0]).collect() };
-    let columns = Arc::new(BTreeSet::from_iter(crew.for_each(Columns).await?.into_iter().flatten()));
+    let workers = Workers { node, shares, workers: keepers.iter().map(|it| it[0]).collect() };
+    let columns = Arc::new(BTreeSet::from_iter(workers.for_each(Columns).await?.into_iter().flatten()));
     let (rules, layout) = (closure.rules.clone(), tessera_store::Layout::new(count));
     // Nothing is built on a closure whose rules this release refuses.
     let list =
@@ -131,19 +122,20 @@ async fn clean(
     let all = tokio::task::spawn_blocking(list).await.map_err(Error::internal)?;
     let mut constants = vec![tessera_rdf::Terms::default(); count];
     all.iter().for_each(|term| constants[layout.partition_of(term)].push(term));
-    crew.for_each(|share| Note {
-        constants: constants[share.partition].clone(),
-        columns: columns.clone(),
-        share,
-    })
-    .await?;
-    crew.gather().await?;
+    workers
+        .for_each(|share| Note {
+            constants: constants[share.partition].clone(),
+            columns: columns.clone(),
+            share,
+        })
+        .await?;
+    workers.gather().await?;
     while !columns.is_empty() {
-        crew.spread().await?;
-        if !crew.for_each(|share| NoteColumns(share, columns.clone())).await?.contains(&true) {
+        workers.spread().await?;
+        if !workers.for_each(|share| NoteColumns(share, columns.clone())).await?.contains(&true) {
             break;
         }
-        crew.gather().await?;
+        workers.gather().await?;
     }
     let write = |share: Share| Write {
         id: FileId { job, number: share.partition as u64 },
@@ -151,7 +143,7 @@ async fn clean(
         columns: columns.clone(),
         share,
     };
-    let segments = crew.for_each(write).await?;
+    let segments = workers.for_each(write).await?;
     let header = match crate::header::decode(&closure.header) {
         Ok(header) => crate::header::encode(&tessera_engine::Header { range_indexes: Vec::new(), ..header }),
         Err(_) => closure.header.to_vec(),
@@ -160,7 +152,7 @@ async fn clean(
     Ok(Cleaned { job, segments, header })
 }
 
-/// The worker of a `partition`, and then the nodes that are to have its other copies. `loads` counts each worker's partitions.
+/// The worker of a `partition`, and then the nodes that are to have its other copies, in the order in which they are tried. `loads` counts each worker's partitions.
 /// The nodes that are `apart` get a copy only if it takes them.
 fn choose_keepers(
     (node, catalog): (&Node, &Catalog),
@@ -183,8 +175,6 @@ fn choose_keepers(
     let turn = partition % others.len().max(1);
     others.rotate_left(turn);
     others.sort_by_key(|it| apart.contains(it));
-    for other in others {
-        keepers.extend((!catalog.keeps_partition(keepers.iter().copied())).then_some(other));
-    }
+    keepers.extend(others);
     Ok(keepers)
 }

@@ -7,7 +7,6 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Holder, JobId, Label, NewFile, NodeId};
@@ -61,7 +60,7 @@ pub(super) struct Fetch {
 #[derive(Serialize, Deserialize)]
 struct Words(JobId, usize);
 
-/// Writes its new segment, and gives that to the `keepers`, of which this node is the first.
+/// Writes its new segment, and gives that to as many of the `keepers` as it needs. This node is the first of them.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Write {
     pub share: Share,
@@ -192,7 +191,17 @@ impl Worker {
             catalog.members.nodes().get(&to).ok_or(FileError::Missing(id))?;
             node.while_up(to, node.files.copy(&addressee(&catalog, to), vec![label])).await?
         };
-        try_join_all(Vec::from_iter(keepers.iter().skip(1).map(|it| it.node)).into_iter().map(copy)).await?;
-        Ok(NewFile { label, holders: keepers })
+        let is_kept_by = |holders: &[Holder]| catalog.keeps_partition(holders.iter().map(|it| it.node));
+        let (mut holders, mut failure) = (keepers[..1].to_vec(), None);
+        for keeper in &keepers[1..] {
+            if is_kept_by(&holders) {
+                break;
+            }
+            match copy(keeper.node).await {
+                Ok(()) => holders.push(*keeper),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.filter(|_| !is_kept_by(&holders)).map_or(Ok(NewFile { label, holders }), |it| Err(it.into()))
     }
 }
