@@ -20,6 +20,7 @@ tests:
       - { series: tessera_version, values: 7x60 }
       - { series: 'tessera_source_overdue{source="x:lab"}', values: 0x30 1x30 }
       - { series: 'tessera_refused_draft{draft="night"}', values: _x31 1x30 }
+      - { series: tessera_unsettled_releases_total, values: 0x30 1x30 }
       - { series: tessera_conflicts, values: 0x30 2x30 }
     promql_expr_test:
       - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
@@ -40,6 +41,7 @@ tests:
           - { labels: '{alertname="TesseraRunKeepsRestarting"}', value: 1 }
           - { labels: '{alertname="TesseraSourceOverdue"}', value: 1 }
           - { labels: '{alertname="TesseraDraftRefused"}', value: 1 }
+          - { labels: '{alertname="TesseraReleaseUnsettled"}', value: 1 }
           - { labels: '{alertname="TesseraCorrectionsConflict"}', value: 1 }
 
   - name: a change waits for 26 hours, in a cluster that has never published or has long been idle

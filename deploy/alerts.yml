@@ -78,6 +78,10 @@ groups:
         for: 15m
         annotations:
           runbook: docs/operating/runbooks.md#tesseradraftrefused
+      - alert: TesseraReleaseUnsettled
+        expr: sum(increase(tessera_unsettled_releases_total[12h])) > 0
+        annotations:
+          runbook: docs/operating/runbooks.md#tesserareleaseunsettled
       - alert: TesseraCorrectionsConflict
         expr: max(tessera_conflicts) > 0
         annotations:

@@ -1,5 +1,7 @@
 # What the filter learns
 
+> The lessons that end with their releases are gone since 0.7: see [whose a node is](whose-a-node-is.md).
+
 [The filter](the-filter.md) had two leaks, each with status 0. A blank node that only `owl:hasKey` or a user's rule equated with the person came back with the next release.
 And a new record stayed out only of the release that linked it to the person: the link was dropped, so another source's values for it came in, and nothing could find them again.
 

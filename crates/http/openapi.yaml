@@ -61,7 +61,7 @@ paths:
         - { name: hold, in: query, schema: { type: integer }, description: "A random number. The import is not saved yet, but held for up to 12 hours, for a request that gives that number as `with`." }
         - { name: with, in: query, schema: { type: integer }, description: "The imports of the same release that are held under this number are saved together with this batch." }
         - { name: held, in: query, schema: { type: integer, default: 0 }, description: "How many those are. It is a 412 if they must be sent again." }
-        - { name: tenth, in: query, schema: { type: boolean, default: true }, description: "With `replace`: a 409 if the batch would leave under a tenth of its graph, as a failed download would. In a draft, publishing gets that answer." }
+        - { name: tenth, in: query, schema: { type: boolean, default: true }, description: "With `replace`: a 409 if the batch would leave under a tenth of its graph, as a failed download would. In a draft, publishing gets that answer. Also a 409 if the rows cannot tell whether a node is an erased person's. With `false`, such a node loses only its links." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
@@ -1168,7 +1168,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Turn"
         - { name: unclear, in: query, schema: { enum: [keep, erase] }, description: What a release keeps of the nodes that are linked with the terms. It takes the place of an earlier answer. }
-        - { name: erased, in: query, schema: { type: boolean }, description: "The terms are being erased, so `/admin/mentions` is never again to call them unknown." }
+        - { name: erased, in: query, schema: { type: boolean }, description: "The terms are being erased, so `/admin/mentions` is never again to call them unknown. The records stay out even if somebody else shares them." }
       requestBody:
         required: true
         description: Terms as N-Triples writes them. A list of two is a term and one of its records, which is blocked only as a subject.

@@ -53,6 +53,8 @@ pub struct Traces {
     pub is_plain: bool,
     /// Stands for the blocked terms that it was found not to add, or is 0.
     pub blocked_digest: u32,
+    /// Stands for the blocks that had been lifted by then, and for those that releases had added, or is 0.
+    pub filter_drift: u32,
     /// If it is a release that has come with rows which the filter left out.
     pub filtered: Option<Box<Filtered>>,
     /// If it is an update that copies or empties a graph. Release 0.4 did not record that.
@@ -69,7 +71,7 @@ pub struct Traces {
     pub masks: Vec<HashedMasks>,
     /// If it is the base of its source: what the states of corrections need to know of the releases beneath it, as sorted hashes.
     pub ages: std::sync::Arc<[u64]>,
-    /// If it is a release: what it and those before it have shown to belong to erased people, as lists of the filter.
+    /// If it is a release of 0.6: what it and those before it had shown to belong to erased people. Those lists move into the filter.
     pub learnt: Vec<std::sync::Arc<crate::Setting>>,
     /// If it is a release of several senders: the number of each one's rows, and the sum of their keyed hashes. So a retry needs no other sender.
     pub parts: std::sync::Arc<[[u64; 2]]>,
@@ -169,7 +171,7 @@ pub struct Filtered {
     pub unclear: u64,
     /// How many of the rows a correction has deleted, before a purge.
     pub masked: u64,
-    /// How many further records and aliases of such terms the release has shown.
+    /// How many further records of such terms the release has shown.
     pub new_records: u64,
 }
 
@@ -181,20 +183,14 @@ impl std::fmt::Display for Filtered {
         ];
         let counts =
             counts.iter().filter(|it| it.0 > 0).map(|(count, which)| format!("{count} triples {which}"));
-        write!(formatter, "{}", Vec::from_iter(counts).join(", and "))?;
-        if let count @ 1.. = self.new_records {
-            write!(
-                formatter,
-                ". {count} records or aliases of such a term are new: repeat its `tessera erase` for what other graphs have of them"
-            )?;
-        }
-        match self.unclear {
-            0 => Ok(()),
-            nodes => write!(
-                formatter,
-                ". {nodes} nodes that linked to such a term keep their other triples, until `tessera erase --unclear` decides for that term"
-            ),
-        }
+        let new =
+            "records of such a term are new: repeat its `tessera erase` for what other graphs have of them";
+        let unclear = "nodes that may belong to such a term keep their other triples, until an admin decides about them";
+        let notes = [(self.new_records, new), (self.unclear, unclear)];
+        let notes = notes.iter().filter(|it| it.0 > 0).map(|(count, which)| format!("{count} {which}"));
+        let counts = Some(Vec::from_iter(counts).join(", and ")).filter(|it| !it.is_empty());
+        let counts = counts.unwrap_or_else(|| "0 triples about erased or blocked terms".into());
+        write!(formatter, "{}", Vec::from_iter([counts].into_iter().chain(notes)).join(". "))
     }
 }
 

@@ -78,6 +78,7 @@ pub use runs::slots::Slot;
 pub use runs::versions::{ClosureFiles, Placement, Version};
 pub use runs::{Runs, command::RunCommand};
 pub use settings::archive::{ArchiveClaim, ArchiveNote, ArchiveState};
+pub use settings::lists::DRAFT_OF_LIST;
 pub use settings::protection::Protection;
 pub use settings::redaction::ForTag;
 pub use settings::shapes::StandingShapes;

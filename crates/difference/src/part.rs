@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use tessera_rdf::Chunk;
+use tessera_rdf::{Chunk, Terms};
 use tessera_spill::{Extent, Scratch};
 
 use crate::bits::Bits;
@@ -103,6 +103,29 @@ impl SealedPart {
     /// All its chunks.
     pub fn chunks(&self) -> impl Iterator<Item = io::Result<Chunk>> {
         (0..self.chunks.len()).map(|number| self.open(number)?.whole())
+    }
+
+    /// The blank nodes of the structures that have one which is `wanted`, or none if those are more than `nodes_max`.
+    pub fn nodes_joined_with(&self, wanted: impl Fn(&[u8]) -> bool, nodes_max: usize) -> io::Result<Terms> {
+        let for_each_node = |take: &mut dyn FnMut(&[u8], usize) -> bool| {
+            for (number, chunk) in self.chunks().enumerate() {
+                let (chunk, nodes) = (chunk?, Bits(self.read(self.chunks[number].nodes)?));
+                let mut all = nodes.iter().zip(self.read::<u32>(self.roots[number])?);
+                if !all.all(|(position, root)| take(chunk.terms.get(position), root as usize)) {
+                    return Ok(false);
+                }
+            }
+            io::Result::Ok(true)
+        };
+        let (mut roots, mut joined) = (Bits::default(), Terms::default());
+        for_each_node(&mut |node, root| (wanted(node) && roots.insert(root), true).1)?;
+        let is_whole = for_each_node(&mut |node, root| {
+            if roots.has(root) {
+                joined.push(node);
+            }
+            joined.len() <= nodes_max
+        })?;
+        Ok(if is_whole { joined } else { Terms::default() })
     }
 
     pub(crate) fn open(&self, chunk: usize) -> io::Result<Opened> {

@@ -8,7 +8,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api::SettingKind;
-use tessera_catalog::SettingCommand;
+use tessera_catalog::{Catalog, Refusal, SettingCommand};
 use tessera_consensus::guarded;
 use tessera_ingest::{Filter, LaterTerm, Marks, Uploads};
 use tessera_node::{Node, now_ms};
@@ -84,14 +84,18 @@ async fn change(
     changes: impl FnOnce(&Filter) -> Vec<(String, Option<String>)> + Send + 'static,
 ) -> Result<Json<usize>, Problem> {
     let (node, catalog) = (&uploads.node, uploads.node.catalog().await?);
-    let filter = uploads.filter(&catalog);
+    let filter =
+        uploads.whole_filter(&catalog, &Vec::from_iter(catalog.drafts.open().keys().cloned())).await?;
+    let (before, shared) = (filter.clone(), uploads.clone());
+    let is_same =
+        move |now: &Catalog| before.is_same(&shared.filter(now)).then_some(()).ok_or(Refusal::GuardsChanged);
     let changes = spawn_blocking(move || changes(&filter)).await.map_err(Problem::internal)?;
     let rewrites = changes.iter().any(|(_, value)| value.is_none());
     let proposal =
         node.propose(SettingCommand::Set { kind: SettingKind::Blocked, changes, at_ms: now_ms() }.into());
     // Two requests that rewrite one list would each put back what the other has taken out.
     if rewrites {
-        guarded(uploads.same_blocks(&catalog), proposal).await?
+        guarded(Arc::new(is_same), proposal).await?
     } else {
         proposal.await?
     };
@@ -105,14 +109,14 @@ pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<
     let (records, mut owners) = (records.into_values().flatten().collect(), BTreeMap::new());
     let mut learnt = Vec::new();
     let mut known = Known { paths: catalog.owning_paths(), records, ..Known::default() };
-    for LaterTerm { owner, term, marks, steps } in uploads.later_terms(&catalog, &terms).await? {
+    for LaterTerm { owner, term, marks, is_confined, steps } in uploads.later_terms(&catalog, &terms).await? {
         match steps {
             Some(steps) => {
                 known.waypoints.entry(steps).or_default().push(term.clone());
                 owners.insert(term, owner);
             }
             None if marks.contains(Marks::BLOCKED) => terms.push(term),
-            None if marks.contains(Marks::RECORD) => {
+            None if marks.contains(Marks::RECORD) && !is_confined => {
                 known.records.push(term.clone());
                 learnt.push([owner, term]);
             }

@@ -8,9 +8,9 @@ use axum::{Extension, Json};
 use futures::FutureExt;
 use tessera_api::{Expectation, Part, SettingKind};
 use tessera_catalog::{Catalog, SettingCommand};
-use tessera_ingest::{HeadTest, LossTest};
+use tessera_ingest::{HeadTest, LossTest, Uploads};
 use tessera_node::{Error, Node, now_ms};
-use tessera_rdf::UNNAMED_GRAPH;
+use tessera_rdf::{Chunk, UNNAMED_GRAPH};
 
 use crate::protection::patterns;
 use crate::publication::Publication;
@@ -58,6 +58,12 @@ fn limit_of<'a>(
     of(graph.unwrap_or(UNNAMED_GRAPH)).or_else(|| graphs.filter_map(|it| of(it)).reduce(stricter))
 }
 
+/// What has been erased is no loss of its source's, whether or not a purge has taken it out of the head yet.
+fn unerased(uploads: &Uploads, catalog: &Catalog) -> Box<dyn Fn(Chunk) -> Chunk + Send + Sync> {
+    let filter = uploads.filter(catalog);
+    Box::new(move |chunk| if filter.is_empty() { chunk } else { filter.without_erased(chunk) })
+}
+
 /// What a `caller` is told of a `loss` in a `graph`.
 fn shown(caller: &Caller, graph: Option<&str>, loss: String) -> String {
     if caller.readable.has(graph) { loss } else { "more than its source may".into() }
@@ -90,7 +96,8 @@ impl Target {
                 (self.uploads.node.catalog().await?, self.graph.as_deref(), self.draft.name());
             let head = self.uploads.head_batches(&catalog, draft, graph).await?;
             let (view, batches) = (catalog.with_draft(draft), &self.reads.batches);
-            let change = batches.change_by(&view, (&release, chunks), &head).await?;
+            let change =
+                batches.change_by(&view, (&release, chunks), &head, unerased(&self.uploads, &view)).await?;
             let (rows, Some(limit)) = (change.rows, limit) else { return Ok(change.rows) };
             batches.excess_loss(&view, change, limit).await?.map_or(Ok(rows), |loss| {
                 Err(Error::Conflict(format!(
@@ -128,7 +135,9 @@ impl Publication<'_> {
                 .uploads
                 .head_batches_before(catalog, Some(self.name), graph, view.batch(id)?.sequence)
                 .await?;
-            let change = batches.change_by(&view, (source, batches.chunks_of(batch)), &head).await?;
+            let change = batches
+                .change_by(&view, (source, batches.chunks_of(batch)), &head, unerased(self.uploads, catalog))
+                .await?;
             if let Some(loss) = batches.excess_loss(&view, change, limit).await? {
                 return Err(self.refusal(&format!(
                     "its release {} of <{}> would lose {}. Is a part missing? Withdraw it from the draft. If it is meant, then ingest it with --force",

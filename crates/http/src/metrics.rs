@@ -176,6 +176,11 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
         ("retry_answers_total", "Requests answered with 503.", counters.retry_answers.get()),
         ("received_bytes_total", "Bytes of batches received.", counters.received_bytes.get()),
         ("parsed_triples_total", "Triples of batches parsed on this node.", counters.parsed_triples.get()),
+        (
+            "unsettled_releases_total",
+            "Releases refused for a node that may be an erased person's.",
+            counters.unsettled_releases.get(),
+        ),
         ("query_tasks_total", "Tasks of heavy queries done on this node.", counters.query_tasks.get()),
         (
             "whole_validations_total",

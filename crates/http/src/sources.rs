@@ -65,10 +65,11 @@ pub(crate) async fn list(
         true => older_files(&reads, &uploads, &view, &sources).boxed().await?,
         false => BTreeMap::new(),
     };
-    let (has_filter, learners) = (!uploads.filter(&catalog).is_empty(), sources.heads_that_learnt());
+    let filter =
+        uploads.whole_filter(&catalog, &Vec::from_iter(draft.name().map(str::to_owned))).boxed().await?;
+    let drift = filter.drift(draft.name());
     // A confined caller must not be told what the releases of hidden graphs have shown.
-    let may_lose_more =
-        |source: &str| has_filter && (caller.is_confined() || learners.iter().any(|it| it.source != source));
+    let is_in_doubt = caller.is_confined() && (!filter.is_empty() || drift != 0);
     for head in heads {
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
@@ -83,7 +84,8 @@ pub(crate) async fn list(
             let filtered = batch.source.traces.filtered.as_ref().filter(|it| it.triples > it.masked);
             release.batch.left_out = filtered.map(ToString::to_string);
             listed.push(ListedSource {
-                mixed: may_lose_more(&head.source)
+                mixed: is_in_doubt
+                    || batch.source.traces.filter_drift != drift
                     || !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?)
                     || (batch.source.released_graphs().is_some()
                         && sources.taken_from(&head.source, u64::MAX).is_some()),

@@ -7,11 +7,13 @@ use tessera_api::{BatchKind, GraphPatterns};
 use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_consensus::GuardCheck;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, Kind, NOTHING_SAVED, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, Kind, UNNAMED_GRAPH};
+use tessera_writes::belonging::{self, Known, whole_keys};
 
 use crate::Uploads;
 use crate::filter::{Filter, Marks, datatype_of};
 use crate::protection::iri_of;
+use crate::sieve::{Sieve, edit_refusal};
 
 /// A triple with a blocked term.
 pub struct BlockedRow {
@@ -28,19 +30,66 @@ pub(crate) fn stopping_term(
     graph: Option<u32>,
     triple: [u32; 3],
 ) -> Option<u32> {
-    let has = |at: &u32, marks| marked.get(at).is_some_and(|it| it.contains(marks));
-    let blocked = triple.into_iter().chain(graph).find(|at| has(at, Marks::BLOCKED));
-    blocked.or(Some(triple[0]).filter(|at| has(at, Marks::RECORD)))
+    let has = |at, marks| marked.get(&at).is_some_and(|it| it.contains(marks));
+    belonging::stopping_term(graph, triple, |at| has(at, Marks::BLOCKED), |at| has(at, Marks::RECORD))
+}
+
+impl Sieve {
+    /// Why a chunk of an edit must be refused at first sight. Otherwise it notes the leads. An edit may delete what it likes.
+    pub(crate) fn objection(&self, chunk: &Chunk) -> Option<String> {
+        let ((stopped, leads), filter) = (self.view.sight(chunk), &self.view.filter);
+        let actions = chunk.changes().flat_map(|(action, _, rows)| rows.iter().map(move |_| action));
+        let actions = Vec::from_iter(actions.take_while(|_| !stopped.is_empty()));
+        let stop = stopped.iter().find(|it| actions[it.0] == Action::Add).map(|it| filter.cause(chunk, it.1));
+        let labels =
+            filter.marked_rows(chunk, filter.labels_in(chunk).collect(), |action, _| action == Action::Add);
+        match stop.or_else(|| labels.map(|it| it.term).next()) {
+            Some(term) => Some(edit_refusal(term.as_bytes(), true)),
+            None => self.note_leads(leads).err().map(|it| it.to_string()),
+        }
+    }
 }
 
 impl Filter {
-    /// Why a chunk of an edit must be refused. It may delete what it likes.
-    pub(crate) fn objection(&self, chunk: &Chunk) -> Option<String> {
-        let term = self.rows_in(chunk, |action, _| action == Action::Add).next()?.term;
-        Some(format!(
-            "{term:.200} is blocked{NOTHING_SAVED}Take out the triples that have it, or have an admin lift the block \
-             with `tessera admin block --undo`"
-        ))
+    /// Those of a chunk's terms that the operators' lists stop, by their positions. A blank node counts by the keys that it has in this chunk.
+    pub(crate) fn marks_in(&self, chunk: &Chunk) -> HashMap<u32, Marks> {
+        let (known, mut found) = (self.of_operators(), HashMap::<_, Marks>::new());
+        let named = known
+            .entries_in(&chunk.terms)
+            .into_iter()
+            .flat_map(|(at, its)| its.into_iter().map(move |it| (at, it)));
+        for (at, entry) in named.chain(whole_keys(chunk, &known)) {
+            *found.entry(at).or_default() |= if entry.is_person { Marks::BLOCKED } else { Marks::RECORD };
+        }
+        found
+    }
+
+    /// A `chunk` without the rows that operators have erased or blocked. A purge may yet have to take them out of a head.
+    pub fn without_erased(&self, mut chunk: Chunk) -> Chunk {
+        let marked = self.marks_and_labels_in(&chunk);
+        chunk.retain(|_, triple| stopping_term(&marked, None, triple).is_none());
+        chunk
+    }
+
+    fn marks_and_labels_in(&self, chunk: &Chunk) -> HashMap<u32, Marks> {
+        let mut marked = self.marks_in(chunk);
+        self.labels_in(chunk).for_each(|(at, marks)| *marked.entry(at).or_default() |= marks);
+        marked
+    }
+
+    /// The erased blank nodes of a `chunk`, as records.
+    fn labels_in(&self, chunk: &Chunk) -> impl Iterator<Item = (u32, Marks)> {
+        let terms = (0..).zip(chunk.terms.iter()).take_while(|_| !self.is_empty());
+        let is_erased =
+            |term: &[u8]| Kind::of(term) == Kind::Blank && self.marks(term).contains(Marks::LABEL);
+        terms.filter(move |it| is_erased(it.1)).map(|it| (it.0, Marks::RECORD))
+    }
+
+    /// What to name for the term `at` a position that stops a row.
+    fn cause(&self, chunk: &Chunk, at: u32) -> String {
+        let term = chunk.terms.get(at as usize);
+        let term = datatype_of(term).filter(|it| self.marks(it).contains(Marks::BLOCKED)).unwrap_or(term);
+        String::from_utf8_lossy(term).into_owned()
     }
 
     /// The rows that it stops, of those that count by their action and their graph. An erased blank node counts as a record.
@@ -49,14 +98,7 @@ impl Filter {
         chunk: &Chunk,
         counts: impl Fn(Action, Option<u32>) -> bool,
     ) -> impl Iterator<Item = BlockedRow> {
-        let mut marked = self.marks_in(chunk);
-        let is_erased =
-            |term: &[u8]| Kind::of(term) == Kind::Blank && self.marks(term).contains(Marks::LABEL);
-        let terms = (0..).zip(chunk.terms.iter()).take_while(|_| !self.is_empty());
-        terms
-            .filter(|it| is_erased(it.1))
-            .for_each(|(at, _)| *marked.entry(at).or_default() |= Marks::RECORD);
-        self.marked_rows(chunk, marked, counts)
+        self.marked_rows(chunk, self.marks_and_labels_in(chunk), counts)
     }
 
     fn marked_rows(
@@ -70,10 +112,9 @@ impl Filter {
         let rows = changes
             .flat_map(|(action, graph, triples)| triples.iter().map(move |triple| (action, graph, *triple)));
         rows.filter_map(move |(action, graph, triple)| {
-            let term = chunk.terms.get(stopping_term(&marked, graph, triple)? as usize);
-            let term = datatype_of(term).filter(|it| self.marks(it).contains(Marks::BLOCKED)).unwrap_or(term);
+            let term = self.cause(chunk, stopping_term(&marked, graph, triple)?);
             let triple = triple.map(|at| chunk.terms.get(at as usize).to_vec());
-            Some(BlockedRow { term: String::from_utf8_lossy(term).into_owned(), triple, action })
+            Some(BlockedRow { term, triple, action })
         })
     }
 }
@@ -84,10 +125,12 @@ impl Uploads {
         self.filter.of(catalog)
     }
 
-    /// Refuses any change once other terms are blocked than in `catalog`.
+    /// Refuses any change once an operator has blocked other terms than in `catalog`.
     pub fn same_blocks(self: &Arc<Self>, catalog: &Catalog) -> GuardCheck {
         let (uploads, before) = (self.clone(), self.filter(catalog));
-        Arc::new(move |now| (before == uploads.filter(now)).then_some(()).ok_or(Refusal::GuardsChanged))
+        Arc::new(move |now| {
+            before.has_same_orders(&uploads.filter(now)).then_some(()).ok_or(Refusal::GuardsChanged)
+        })
     }
 
     /// Refuses to withdraw a batch that has taken a blocked term out of a graph.

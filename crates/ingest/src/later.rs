@@ -26,14 +26,18 @@ pub struct LaterTerm {
     pub term: String,
     /// What the filter says of it.
     pub marks: Marks,
+    /// Whether a sender has shown it who may change only some graphs, and so must not decide what the others lose.
+    pub is_confined: bool,
     /// If it is a waypoint: the steps that have led to it.
     pub steps: Option<String>,
 }
 
+type OwnedList = ((String, bool), Arc<Setting>);
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Find {
-    /// Each after its owner.
-    lists: Arc<Vec<(String, Arc<Setting>)>>,
+    /// Each after its owner, and whether its sender was confined.
+    lists: Arc<Vec<OwnedList>>,
     open_steps: Arc<BTreeSet<String>>,
     chunk: tessera_catalog::Chunk,
 }
@@ -57,13 +61,12 @@ pub(crate) fn start(node: &Arc<Node>) {
 
 impl Find {
     fn among(&self, chunk: &Chunk) -> Vec<LaterTerm> {
-        let filter_of =
-            |lists: &[(String, Arc<Setting>)]| Filter::of(lists.iter().map(|it| it.1.clone()), Vec::new());
+        let filter_of = |lists: &[OwnedList]| Filter::of(lists.iter().map(|it| it.1.clone()), Vec::new());
         let (all, mut of_owners, mut found) = (filter_of(&self.lists), BTreeMap::new(), Vec::new());
-        let has_waypoints = |steps: &&String| all.is_record(&waypoint_iri(steps, b""));
+        let has_waypoints = |steps: &&String| !all.marks(waypoint_iri(steps, b"").as_bytes()).is_empty();
         let steps = Vec::from_iter(self.open_steps.iter().filter(has_waypoints).map(Some).chain([None]));
-        let iris = chunk.terms.iter().filter(|it| Kind::of(it) == Kind::Iri);
-        for (term, steps) in iris.flat_map(|term| steps.iter().map(move |steps| (term, *steps))) {
+        let named = chunk.terms.iter().filter(|it| Kind::of(it) != Kind::Blank);
+        for (term, steps) in named.flat_map(|term| steps.iter().map(move |steps| (term, *steps))) {
             let entry = steps.map_or_else(|| term.to_vec(), |it| waypoint_iri(it, term).into_bytes());
             for lists in self.lists.chunk_by(|a, b| a.0 == b.0).take_while(|_| !all.marks(&entry).is_empty())
             {
@@ -71,8 +74,9 @@ impl Find {
                 if !marks.is_empty()
                     && (steps.is_some() || !marks.contains(Marks::WAYPOINT) || marks.contains(Marks::RECORD))
                 {
-                    let (owner, term) = (lists[0].0.clone(), String::from_utf8_lossy(term).into_owned());
-                    found.push(LaterTerm { owner, term, marks, steps: steps.cloned() });
+                    let ((owner, is_confined), term) =
+                        (lists[0].0.clone(), String::from_utf8_lossy(term).into_owned());
+                    found.push(LaterTerm { owner, term, marks, is_confined, steps: steps.cloned() });
                 }
             }
         }
@@ -87,21 +91,14 @@ impl Uploads {
         catalog: &Arc<Catalog>,
         owners: &[String],
     ) -> Result<BTreeSet<LaterTerm>, Error> {
-        let (filter, owners, node, mut lists) =
-            (self.filter(catalog), owners.to_vec(), &*self.node, Vec::new());
-        let drafts = catalog.drafts.open().keys().map(|it| Some(it.as_str())).chain([None]);
-        for draft in Vec::from_iter(drafts.filter(|_| !filter.is_empty())) {
-            lists.extend(
-                self.sources(catalog, draft)
-                    .await?
-                    .heads_that_learnt()
-                    .iter()
-                    .flat_map(|it| it.learnt.clone()),
-            );
-        }
-        let (open_steps, learnt) = (Arc::new(filter.open_steps()), Filter::of(lists.into_iter(), Vec::new()));
-        let mut lists =
-            spawn_in_background(move || learnt.lists_of(&owners)).await.map_err(Error::internal)?;
+        let filter =
+            self.whole_filter(catalog, &Vec::from_iter(catalog.drafts.open().keys().cloned())).await?;
+        let (open_steps, owners, node) = (Arc::new(filter.open_steps()), owners.to_vec(), &*self.node);
+        let lists =
+            spawn_in_background(move || filter.later_lists(&owners)).await.map_err(Error::internal)?;
+        let mut lists = Vec::from_iter(
+            lists.into_iter().map(|(owner, list, scope)| ((owner, scope.graphs.is_some()), list)),
+        );
         if lists.is_empty() {
             return Ok(BTreeSet::new());
         }

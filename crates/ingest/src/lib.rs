@@ -23,7 +23,6 @@ mod fold;
 mod group;
 mod history;
 mod holders;
-mod keys;
 mod later;
 mod load;
 mod masks;
@@ -78,7 +77,7 @@ pub use self::sources::is_linked;
 pub use self::spool::Spool;
 pub use self::turns::Turn;
 use self::turns::Turns;
-pub use self::upload::plain_file_refusal;
+pub use self::upload::{FindRows, plain_file_refusal};
 
 const ID_BYTES_MAX: usize = 255;
 /// An id may go on with an *ending*, which says whose it is: `~` and so many hexadecimal digits.
@@ -255,7 +254,12 @@ impl NewBatch {
 
 impl Uploads {
     /// Also starts this node's part in sealing records, and in rewriting batches for a purge.
-    pub fn start(node: &Arc<Node>, find_graphs: FindGraphs, find_ages: FindAges) -> Arc<Self> {
+    pub fn start(
+        node: &Arc<Node>,
+        find_graphs: FindGraphs,
+        find_ages: FindAges,
+        find_rows: FindRows,
+    ) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
         let uploads = Arc::new(Self {
             node: node.clone(),
@@ -263,6 +267,7 @@ impl Uploads {
             staged: release::Staged::new(node),
             find_graphs,
             find_ages,
+            find_rows,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             receiving: load::Receiving::default(),
             spooled: spool::Spooled::new(),

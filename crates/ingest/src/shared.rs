@@ -23,6 +23,7 @@ pub struct Uploads {
     pub(crate) staged: crate::release::Staged,
     pub(crate) find_graphs: crate::reach::FindGraphs,
     pub(crate) find_ages: crate::fold::FindAges,
+    pub(crate) find_rows: crate::FindRows,
     pub(crate) turns: Turns,
     pub(crate) receiving: crate::load::Receiving,
     pub(crate) spooled: Spooled,

@@ -60,6 +60,7 @@ pub struct Counters {
     pub retry_answers: Counter,
     pub received_bytes: Counter,
     pub parsed_triples: Counter,
+    pub unsettled_releases: Counter,
     pub copies_lost: Counter,
     pub copies_fetched: Counter,
     pub scrubbed_bytes: Counter,

@@ -13,19 +13,22 @@ pub const CLASS_SIGNS: [(&[u8], Option<&[u8]>); 5] = [
     (b"<http://www.w3.org/2004/02/skos/core#inScheme>", None),
 ];
 
+/// The terms that a row must have, and how many such rows are enough.
+pub type RowPattern = ([Option<Vec<u8>>; 3], Option<usize>);
+
 /// Whether an object of this predicate is a class.
 pub fn leads_to_class(predicate: &[u8]) -> bool {
     predicate == TYPE
 }
 
-/// Some rows that only one blank node can have together, by which the filter knows a node that has no name.
+/// Some rows that only one node can have together, by which the filter knows it under any name.
 ///
 /// The filter has each beginning of a key, so it can follow one row by row, and nobody can list the rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Key(u128);
 
 impl Key {
-    /// That of no rows, which every blank node has.
+    /// That of no rows, which every node has.
     pub const EMPTY: Self = Self(0);
 
     fn then(self, parts: [&[u8]; 3]) -> Self {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tessera_api::{Batch, BatchKind, Effect, Graphs, ListedGraph};
 use tessera_catalog::{Command, InputCommand};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk};
+use tessera_rdf::erasure::RowPattern;
+use tessera_rdf::{Action, Chunk, ChunkBuilder};
 
 use crate::batches::with_chunk;
 use crate::gate::SenderId;
@@ -67,6 +68,22 @@ impl Versions {
             Ok((reader.version, found.into_iter().flatten().collect()))
         };
         tokio::task::spawn_blocking(find).await.map_err(Error::internal)?
+    }
+
+    /// [`Closure::rows_matching`](tessera_query::Closure::rows_matching) in the same version: those that the heads of their graphs have, and the others.
+    pub async fn find_rows(self: Arc<Self>, patterns: Vec<RowPattern>) -> Result<[Chunk; 2], Error> {
+        let reader = self.open_in(&self.node.consensus.local(), None)?;
+        reader.mark_heavy();
+        let find = reader.run(move |closure| {
+            let rows = closure.rows_matching(&patterns)?;
+            let supplied = BTreeSet::from_iter(closure.supplied(&rows)?);
+            Ok([true, false].map(|is_supplied| {
+                let mut some = ChunkBuilder::default();
+                some.append(&rows, |at, _| supplied.contains(&at) == is_supplied);
+                some.finish()
+            }))
+        });
+        find.await
     }
 
     /// What a batch did, in all graphs or in a dataset, if its version can be read. An error in its place would make a client doubt that it took effect.

@@ -52,11 +52,12 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
 
     let node = Node::open(config, Network::new(secret.as_ref()).with_urgent_threads()?).await?;
     let reads = Reads::start(&node);
-    let (searched, aged) = (reads.versions.clone(), reads.versions.clone());
+    let [searched, aged, beside] = [(); 3].map(|()| reads.versions.clone());
     let uploads = Uploads::start(
         &node,
         Box::new(move |chunks| Box::pin(searched.clone().find_graphs(chunks))),
         Box::new(move |base| Box::pin(aged.clone().find_ages(base))),
+        Box::new(move |patterns| Box::pin(beside.clone().find_rows(patterns))),
     );
     files::start(&node, reads.clone());
     let archiver = tessera_backup::Archiver::start(&uploads, tessera_http::past_shapes);

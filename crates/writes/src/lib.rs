@@ -3,6 +3,7 @@
 //! A *source* owns a graph, and its *head* is its latest *release*. Any other write is an *edit*. A request is judged only by
 //! what it says and by the present state, which is the [`Sources`] and the asserted rows. See `journal/sources-and-edits.md`.
 
+pub mod belonging;
 mod content;
 #[cfg(test)]
 mod histories;

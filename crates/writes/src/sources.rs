@@ -25,7 +25,7 @@ pub struct Head {
     is_lacking: bool,
     /// Whether it has left the edits of that graph in force.
     keeps_edits: bool,
-    /// What it knows to belong to erased people.
+    /// What it knows to belong to erased people, if release 0.6 has saved it.
     pub learnt: Vec<Arc<tessera_api::Setting>>,
 }
 

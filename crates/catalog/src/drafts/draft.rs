@@ -255,6 +255,7 @@ impl Catalog {
         let (outcome, update) =
             (record.saved(true), request.map(|it| DraftUpdate { base, request: Some(it.clone()) }));
         self.draft_mut(&to.name).push(DraftChange::Batch { id: id.to_owned(), record, update });
+        self.add_lists(&upload.blocks, upload.source.saved_ms);
         self.make_room_if_large(&to.name);
         Ok(outcome)
     }
@@ -382,6 +383,7 @@ impl Catalog {
 
     pub(crate) fn discard_draft(&mut self, name: &str, id: u64) -> Result<(), Refusal> {
         let draft = self.remove_draft(name, id)?;
+        self.take_lists_of(name);
         self.drafts.discarded_requests.extend(draft.requests.iter().copied());
         self.drafts.discarded_requests = self
             .drafts

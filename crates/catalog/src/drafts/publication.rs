@@ -227,6 +227,8 @@ impl Catalog {
         // From here on the version keeps the closure's files.
         self.runs.adopt_closure(version, preview.files.clone());
         self.remove_draft(&published.name, published.id).expect("the draft has been checked");
+        let lists = self.take_lists_of(&published.name);
+        self.add_lists(&lists, at_ms);
         let contents = draft.contents();
         contents.batches.iter().for_each(|(id, _)| self.free_id_in_drafts(id, version));
         self.append(&draft, draft.base_sequence);

@@ -3,6 +3,7 @@
 pub(crate) mod archive;
 pub(crate) mod command;
 mod edits;
+pub(crate) mod lists;
 pub(crate) mod options;
 pub(crate) mod protection;
 pub(crate) mod redaction;

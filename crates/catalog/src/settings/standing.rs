@@ -93,6 +93,11 @@ impl Catalog {
         self.known_values(SettingKind::Revoked, name).any(|it| it.is_some())
     }
 
+    /// Whether a setting has a value, or has been removed.
+    pub fn has_had_setting(&self, kind: SettingKind, name: &str) -> bool {
+        self.settings.standing.contains_key(&(kind, hash(name)))
+    }
+
     /// The value of a revocation or a grant, and its last one in any history that the cluster is known to lack. An operator decides
     /// what becomes of that history, and must be one by both.
     pub fn known_values(&self, kind: SettingKind, name: &str) -> impl Iterator<Item = Option<&str>> {

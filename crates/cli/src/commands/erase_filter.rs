@@ -49,15 +49,18 @@ pub struct BlockArgs {
     /// Accept these terms again, and the records that were erased with them
     #[arg(long)]
     undo: bool,
+    /// What becomes of the nodes that later releases link with these terms. Without this, such a release is refused
+    #[arg(long, value_name = "CHOICE", conflicts_with = "undo")]
+    unclear: Option<Unclear>,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub fn block(BlockArgs { terms, undo, connection }: BlockArgs) -> anyhow::Result<()> {
+pub fn block(BlockArgs { terms, undo, unclear, connection }: BlockArgs) -> anyhow::Result<()> {
     let blocked = change_block(
         &connection.client()?,
         if undo { "unblock" } else { "block" },
-        (None, false),
+        (unclear, false),
         &terms.in_full()?,
     )?;
     print(format!("{} terms are blocked", count(blocked)))

@@ -7,6 +7,7 @@ use tessera_testkit::cluster::Cluster;
 use super::TESSERA;
 use super::erase::{assert_ends, erase};
 use super::erase_releases::{asserted, release};
+use super::erase_unsettled::assert_unsettled;
 use super::purge::files_with;
 
 const OWL: &str = "PREFIX owl: <http://www.w3.org/2002/07/owl#>";
@@ -79,10 +80,10 @@ fn a_record_that_one_release_shows_stays_out_of_all_other_writes() {
     release(&cluster, "ward-1?graph=x:ward", ":ben :age 1 . :old :patient :ben . :ann :says 'kept' .");
     assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
     // Nothing is left of the new rows, and yet the release is saved.
-    let ward = format!("{OWL} :visit :patient :ben . :ben owl:sameAs :alias . :ann :says 'kept' .");
-    assert!(release(&cluster, "ward-2?graph=x:ward", &ward).contains(". 2 records or aliases"));
+    let ward = format!("{OWL} :visit :patient :ben ; owl:sameAs :alias . :ann :says 'kept' .");
+    assert!(release(&cluster, "ward-2?graph=x:ward", &ward).contains(". 2 records of such"));
     let lab = ":visit :says 'canary' ; :result :r1 . :old :result :r2 . :r2 :value :v2 . :v2 :says 'canary' .
-        :alias :says 'canary' . :tube :patient :alias . :part :in :visit ; :says 'canary' . :other :says 'kept' .";
+        :alias :says 'canary' . :tube :in :alias . :part :in :visit ; :says 'canary' . :other :says 'kept' .";
     release(&cluster, "lab?graph=x:lab", lab);
     let store =
         ":r1 :value :v1 . :v1 :says 'canary' . :tube :says 'canary' . :bit :in :part ; :says 'canary' .
@@ -99,7 +100,7 @@ fn a_record_that_one_release_shows_stays_out_of_all_other_writes() {
 }
 
 #[test]
-fn what_a_release_shows_holds_only_while_that_release_does() {
+fn what_a_release_shows_holds_where_its_sender_could_write_until_it_is_lifted() {
     let cluster = Cluster::start(TESSERA, 1);
     cluster.tessera(&["admin", "owns", "^<x:patient>", "^<x:patient>/<x:result>"]);
     release(&cluster, "first?graph=x:ward", ":ann :age 1 . :ben :age 2 .");
@@ -110,39 +111,35 @@ fn what_a_release_shows_holds_only_while_that_release_does() {
         release(
             &cluster,
             &format!("{}?graph={target}", night.get()),
-            &format!("{OWL} {text} :night :is {} .", night.get()),
+            &format!("{text} :night :is {} .", night.get()),
         )
     };
-    let is_ben_whole = |target| send(target, ":ben :says 1 . :visit :result :r . :r :says 1 .").is_empty();
-    let (wrong, right) = (":visit :patient :ann . :ben owl:sameAs :ann .", ":visit :patient :ben .");
+    let is_whole = |target| send(target, ":visit :result :r . :r :says 1 .").is_empty();
+    let lift = || cluster.tessera(&["admin", "block", "--undo", "<x:visit>", "<x:r>"]);
+    let link = ":visit :patient :ann .";
 
-    send("x:ward&draft=d", wrong);
-    assert!(is_ben_whole("x:lab") && !is_ben_whole("x:lab&draft=d"));
+    send("x:ward&draft=d", link);
+    assert!(is_whole("x:lab") && !is_whole("x:lab&draft=d"));
     cluster.tessera(&["draft", "discard", "d"]);
-    assert!(is_ben_whole("x:lab"));
+    assert!(is_whole("x:lab") && is_whole("x:lab&draft=d"));
+    send("x:ward&draft=d", link);
+    cluster.tessera(&["draft", "publish", "d"]);
+    assert!(!is_whole("x:lab"));
+    lift();
+    assert!(is_whole("x:lab"));
 
-    send("x:ward", wrong);
+    send("x:ward", link);
     cluster.tessera(&["withdraw", &night.get().to_string()]);
-    assert!(is_ben_whole("x:lab"));
-
-    send("x:ward", wrong);
-    cluster.tessera(&["admin", "protect", "x:safe"]);
-    assert!(!is_ben_whole("x:lab") && is_ben_whole("x:safe&draft=e"));
     // The ward drops the person, as it has been told to.
-    send("x:ward", "");
-    assert!(!is_ben_whole("x:lab"));
-    assert_eq!(send("x:ward", right), "");
-    assert!(is_ben_whole("x:lab"));
-
-    // A source of links corrects one by dropping it.
-    send("x:links", ":ben owl:sameAs :ann .");
-    assert!(!is_ben_whole("x:lab"));
-    send("x:links", "");
-    assert!(is_ben_whole("x:lab"));
+    send("x:ward", ":freezer :holds :visit .");
+    cluster.tessera(&["admin", "protect", "x:safe"]);
+    assert!(!is_whole("x:lab") && is_whole("x:safe&draft=e"));
+    assert_ends(&cluster, &["--no-purge", "<x:ann>"], 0, "deleted");
+    assert!(!is_whole("x:safe&draft=e"));
 }
 
 #[test]
-fn a_patch_takes_a_wrong_link_back_and_an_unchanged_release_then_has_all_its_rows() {
+fn an_unchanged_release_has_all_its_rows_once_the_block_of_a_wrong_record_is_lifted() {
     let (cluster, folder) = (Cluster::start(TESSERA, 1), tempfile::tempdir().unwrap());
     cluster.tessera(&["admin", "owns", "^<x:patient>"]);
     release(&cluster, "first?graph=x:ward", ":ann :age 1 . :ben :age 2 .");
@@ -161,6 +158,8 @@ fn a_patch_takes_a_wrong_link_back_and_an_unchanged_release_then_has_all_its_row
     ingest(&["--source", "x:ward"], "wrong.rdfp", "A <x:visit> <x:patient> <x:ann> .\n");
     assert!(!has_visit());
     ingest(&["--source", "x:ward"], "right.rdfp", "D <x:visit> <x:patient> <x:ann> .\n");
+    assert!(!has_visit());
+    cluster.tessera(&["admin", "block", "--undo", "<x:visit>"]);
     assert!(has_visit());
 }
 
@@ -299,10 +298,11 @@ fn a_repeated_erasure_takes_what_came_before_the_link() {
     assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
     assert_only_kept(&cluster, 2);
     (0..3).for_each(|node| assert_eq!(files_with(&cluster.data(node), "canary"), [] as [PathBuf; 0]));
-    // What the erasure has found no longer depends on the release.
-    assert!(
-        release(&cluster, "ward-3?graph=x:ward", ":visit :patient :ann . :ann :says 'kept' .")
-            .starts_with("1 triples")
+    assert_unsettled(
+        &cluster,
+        "ward-3?graph=x:ward",
+        ":visit :patient :ann . :ann :says 'kept' .",
+        &["<x:visit>"],
     );
     assert_eq!(cluster.put_batch(0, "edit", "<x:r> <x:says> \"again\" .").status, 400);
     assert_eq!(cluster.tessera(&["admin", "block", "--undo", "<x:ben>"]).trim(), "0 terms are blocked");

@@ -9,6 +9,7 @@ use tessera_testkit::cluster::Cluster;
 use super::TESSERA;
 use super::erase::{assert_ends, save};
 use super::erase_releases::{asserted, release};
+use super::erase_unsettled::assert_unsettled;
 use super::purge::files_with;
 
 const OWL: &str = "PREFIX owl: <http://www.w3.org/2002/07/owl#>";
@@ -35,7 +36,12 @@ fn neither_a_person_nor_a_record_stays_or_returns_under_another_name() {
     let new = ":p2 owl:sameAs :p1 ; :says 'canary' . :ada owl:sameAs :p1 . :visit :patient :p2 ; :says 'canary' .
         :form owl:sameAs :visit ; :says [ :it 'canary' ] . :label owl:sameAs :tube ; :says 'canary' .
         :scan :patient 'x:ada' ; :says 'canary' . :bill :patient 'x:ada'^^<http://www.w3.org/2001/XMLSchema#anyURI> .";
-    release(&cluster, "second?graph=x:g", &format!("{OWL} {known} {new} :ben :says 'kept' ."));
+    let text = format!("{OWL} {known} {new} :ben :says 'kept' .");
+    for alias in ["<x:p1>", "<x:p2>"] {
+        assert_unsettled(&cluster, "second?graph=x:g", &text, &[&format!("erase '{alias}'")]);
+        cluster.tessera(&["admin", "block", alias]);
+    }
+    release(&cluster, "second?graph=x:g", &text);
     assert_eq!(asserted(&cluster, &[]), ["<x:ben> <x:says> \"kept\" ."]);
     assert_eq!(cluster.put_batch(0, "edit", "<x:s> <x:p> \"x:ada\" .").status, 400);
 }
@@ -54,8 +60,12 @@ fn a_blank_node_below_a_record_is_unclear_if_somebody_else_has_it_too() {
         assert_ends(&cluster, &ADA, 2, "\"shared\"");
         assert_ends(&cluster, &["--no-purge", "--unclear", choice, "<x:ada>"], 0, "deleted");
         for tube in ["", "tube", "new"] {
-            if !tube.is_empty() {
-                release(&cluster, &format!("{tube}?graph=x:g"), &(text(tube) + ":night :is 2 ."));
+            let (id, text) = (format!("{tube}?graph=x:g"), text(tube) + ":night :is 2 .");
+            match (tube, choice) {
+                ("", _) => {}
+                (_, "keep") => drop(release(&cluster, &id, &text)),
+                // Nothing shows that Cem's blank record is the one which the erasure has listed.
+                _ => assert_unsettled(&cluster, &id, &text, &["<x:patient> <x:cem>"]),
             }
             assert_eq!(["canary", "shared"].map(|it| count(&cluster, it)), [0, shared], "{choice} {tube}");
         }
@@ -104,7 +114,7 @@ fn it_does_not_say_erased_while_a_record_names_a_graph_or_a_release_has_cut_one_
     let file = cluster.directory().join("night.ttl").display().to_string();
     std::fs::write(&file, "PREFIX : <x:> :note :about :ada, :ben ; :says 'canary' . :dan :age 1 .").unwrap();
     let is_saved_anew =
-        || !cluster.tessera(&["ingest", "--replace", "--graph", "x:g", &file]).contains("already");
+        || !cluster.tessera(&["ingest", "--replace", "--force", "--graph", "x:g", &file]).contains("already");
     assert_eq!([is_saved_anew(), is_saved_anew()], [true, false]);
     assert_ends(&cluster, &["--grace", "0s", "<x:cem>"], 0, "erased:");
     let decide = ["--grace", "0s", "--unclear", "erase", "<x:ada>"];

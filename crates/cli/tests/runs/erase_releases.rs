@@ -1,14 +1,16 @@
-//! An erased person stays out of every later release, and no release is refused for that.
+//! An erased person stays out of every later release, which passes unattended.
 
 use std::path::PathBuf;
 
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use super::erase::{assert_ends, erase, save};
+use super::erase_unsettled::assert_unsettled;
 use super::purge::files_with;
 use super::{TESSERA, sorted_lines};
 
-const NEW: &str = "records or aliases of such a term are new: repeat its `tessera erase` for what other graphs have of them";
+const NEW: &str =
+    "records of such a term are new: repeat its `tessera erase` for what other graphs have of them";
 
 /// Sends some Turtle as the release `id`, and gives what the answer says was left out.
 pub fn release(cluster: &Cluster, id: &str, text: &str) -> String {
@@ -68,10 +70,12 @@ fn later_records_follow_the_answer_and_erased_ones_need_no_link() {
     assert_ends(&cluster, &["--no-purge", "<x:ben>"], 0, "deleted");
     let text = ":tube :says 'ada' . :new :says 'ada' ; :donor :ada . :visit :says 'kept' ; :of :ben .
         :ben :lives [ :at [ :flat 'ben' ] ], _:home . :cem :lives _:home . _:home :at [ :flat 'kept' ] .";
+    assert_unsettled(&cluster, "second?graph=x:g", text, &["<x:visit>", "--unclear keep|erase '<x:ben>'"]);
+    cluster.tessera(&["admin", "block", "--unclear", "keep", "<x:ben>"]);
     let said = release(&cluster, "second?graph=x:g", text);
-    assert!(said.starts_with("8 triples") && said.contains("1 nodes that linked"), "{said}");
+    assert_eq!(said, format!("6 triples about erased or blocked terms. 1 {NEW}"));
     let left = asserted(&cluster, &[]).join("\n");
-    assert!(left.lines().count() == 4 && left.matches("kept").count() == 2, "{left}");
+    assert!(left.lines().count() == 6 && !left.contains("ada") && !left.contains("<x:ben>"), "{left}");
     assert_eq!(cluster.put_batch(0, "edit", "<x:tube> <x:says> \"ada\" .").status, 400);
 
     cluster.tessera(&["admin", "block", "--undo", "<x:ada>", "<x:ben>"]);
@@ -87,9 +91,8 @@ fn an_iri_that_only_the_person_links_to_is_unclear_now_and_in_later_releases() {
              :Rare :says 'kept' . :gout a <http://www.w3.org/2002/07/owl#Class> . :clinic :says 'kept' .
              :code a <http://www.w3.org/2004/02/skos/core#Concept> .
              :ward <http://www.w3.org/2002/07/owl#sameAs> :unit . :cem :at :clinic, :unit . :freezer :holds :tube .
-             :tube :says 'canary' . :tube{night} :says [ :it '{}' ] ; :by :nurse . :nurse :says 'listed' .
+             :tube :says 'canary' . :tube{night} :says [ :it 'canary' ] ; :by :nurse . :nurse :says 'listed' .
              :ben :gave :vial{night} . :night :is {night} . {}",
-            if night > 1 { "counted" } else { "canary" },
             if night > 1 { format!(":vial{night} :says 'counted' .") } else { String::new() }
         )
     };
@@ -110,10 +113,11 @@ fn an_iri_that_only_the_person_links_to_is_unclear_now_and_in_later_releases() {
         "{erased:?}"
     );
 
-    // Other graphs may link to the new tube, the vial and the ward, so they keep their rows whatever the answer was.
-    assert!(release(&cluster, "2?graph=x:g", &text(2)).contains(". 3 nodes that"));
+    // The new tube follows Ada's answer. There is none for Ben's vial.
+    assert_unsettled(&cluster, "2?graph=x:g", &text(2), &["whether <x:vial2> belongs to <x:ben>"]);
+    assert!(release(&cluster, "2?graph=x:g&tenth=false", &text(2)).contains(". 1 nodes that"));
     let left = asserted(&cluster, &[]);
-    assert!(!left.concat().contains("canary") && left.len() == erased.len() + 4, "{left:?}");
+    assert!(!left.concat().contains("canary") && left.len() == erased.len() + 1, "{left:?}");
     assert_eq!(cluster.put_batch(0, "edit", "<x:tube> <x:says> \"canary\" .").status, 400);
 }
 

@@ -14,6 +14,7 @@ mod erase_records;
 mod erase_releases;
 mod erase_tags;
 mod erase_undone;
+mod erase_unsettled;
 mod failures;
 mod false_alarms;
 mod followers;

@@ -118,3 +118,27 @@ fn every_way_of_writing_reaches_its_own_graphs() {
         assert_eq!(output.status.success(), is_saved, "{output:?}");
     }
 }
+
+#[test]
+fn what_a_confined_source_shows_holds_in_its_own_graphs_until_an_erasure_is_repeated() {
+    let cluster = created_cluster(1);
+    let [admin, lab] = ["admin", "write --name lab --graphs x:lab*"].map(|it| Holder::new(&cluster, it));
+
+    let (turtle, result) = ("text/turtle", "<x:visit> <x:result> <x:r> . <x:r> <x:says> 'canary' .");
+    cluster.tessera(&["admin", "owns", "^<x:patient>", "^<x:patient>/<x:result>"]);
+    admin.expect(&[("PUT /batches/ben", turtle, "<x:ben> <x:age> 1 .", 201)]);
+    cluster.tessera(&["erase", "--yes", "--grace", "0s", "<x:ben>"]);
+    lab.expect(&[
+        (
+            "PUT /batches/link?graph=x:lab&replace=true",
+            turtle,
+            "<x:visit> <x:patient> <x:ben> ; <x:in> 1 .",
+            201,
+        ),
+        ("PUT /batches/own?graph=x:lab/notes", turtle, result, 400),
+    ]);
+    admin.expect(&[("PUT /batches/others?graph=x:ward", turtle, result, 201)]);
+    cluster.tessera(&["erase", "--yes", "--grace", "0s", "--unclear", "erase", "<x:ben>"]);
+    assert!(!cluster.tessera(&["export"]).contains("canary"));
+    admin.expect(&[("PUT /batches/later?graph=x:ward", turtle, "<x:visit> <x:result> <x:new> .", 400)]);
+}

@@ -106,9 +106,7 @@ async fn take_steps(uploads: Arc<Uploads>, channel: Channel, open: Open) -> Opti
     let effort = &follower.transfers.effort;
     loop {
         match leader.channel.receiver.receive().await.ok()? {
-            Step::Sift(pass, is_for_all, found) => {
-                leader.answer(effort, follower.sift(pass, is_for_all, *found)).await?
-            }
+            Step::Sift(pass) => leader.answer(effort, follower.sift(pass)).await?,
             Step::Read(watch) => leader.answer(effort, follower.read(watch)).await?,
             Step::Pair => leader.answer(effort, follower.pair()).await?,
             Step::Pick(keeps_own) => leader.answer(effort, follower.pick(keeps_own)).await?,
@@ -139,7 +137,7 @@ fn open_with(
         summary.distinct.merge(&rows.distinct);
         summary.imports.extend(rows.imports.iter().cloned());
         let found = rows.sieve.as_ref().map(|it| it.found()).unwrap_or_default();
-        files.push((rows.part.clone(), found.nodes() > 0));
+        files.push((rows.part.clone(), found.has_leads()));
         summary.found.merge(found);
         sieve = sieve.or_else(|| rows.sieve.clone());
     }

@@ -25,7 +25,7 @@ use super::staged::{File, Sent, discard};
 use super::{Body, Located, Name};
 use crate::distinct::Distinct;
 use crate::sieve::Found;
-use crate::upload::UploadState;
+use crate::upload::{Judging, UploadState};
 use crate::{NewBatch, Uploads};
 
 /// No node is asked to help for fewer rows of the head than this.
@@ -349,8 +349,9 @@ impl Comparison {
 
     async fn sift(&mut self, state: &UploadState) -> Result<(), Error> {
         let Some(sieve) = &state.content.sieve else { return Ok(()) };
-        for (pass, is_for_all) in sieve.passes() {
-            let found = self.all(|_| Step::Sift(pass, is_for_all, sieve.found().into())).await?;
+        let (uploads, mut judging) = (self.uploads.clone(), Judging::default());
+        while let Some(pass) = uploads.next_pass(state, &mut judging).await?.map(Arc::new) {
+            let found = self.all(|_| Step::Sift(pass.clone())).await?;
             found.into_iter().try_for_each(|found| sieve.merge(found))?;
         }
         Ok(())

@@ -60,8 +60,8 @@ pub(super) struct Task {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Step {
-    /// One pass of the sieve over its files. Without the flag, it concerns only blank nodes. Is answered with all that has been found.
-    Sift(Pass, bool, Box<Found>),
+    /// One pass of the sieve over its files. Is answered with what that has found.
+    Sift(std::sync::Arc<Pass>),
     /// Reads its files, and then [tasks](Task) for as long as it gets any. From now on it sets the watched structures aside.
     /// Is answered with the chunks that it has left for their parts, and their scopes.
     Read(Watch),

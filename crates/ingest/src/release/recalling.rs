@@ -96,9 +96,10 @@ impl Recall {
 
 /// Under their old labels, masks and the filter may know some `rows`.
 fn sifted(sieve: Option<&Sieve>, rows: Chunk) -> Result<Chunk, Error> {
-    let Some(sieve) = sieve else { return Ok(rows) };
-    let first = sieve.sift(rows)?;
-    sieve.passes().try_fold(first, |rows, (pass, _)| Ok(sieve.pass(pass, &rows)?.unwrap_or(rows)))
+    match sieve {
+        Some(sieve) => sieve.sift_relabelled(rows),
+        None => Ok(rows),
+    }
 }
 
 /// Each with its number of rows. A chunk with the blank nodes of two parts of the head would make them one part for good.

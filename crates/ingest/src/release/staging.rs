@@ -20,8 +20,9 @@ use super::room::{memory_bytes, on_own_thread};
 use super::staged::{File, Rows, Sent};
 use crate::content::Content;
 use crate::distinct::Distinct;
+use crate::filter::View;
 use crate::sieve::Sieve;
-use crate::{Filter, NewBatch, Uploads};
+use crate::{NewBatch, Uploads};
 
 /// One thread at a time reads and unpacks a file, which takes over a quarter of its work.
 const THREADS_MAX: usize = 4;
@@ -31,7 +32,7 @@ const FREE_PIECES: usize = 2;
 /// All that decides which rows of a release are left out. A file that was staged under another must be sent again.
 #[derive(PartialEq)]
 pub(super) struct Screen {
-    filter: Arc<Filter>,
+    view: View,
     masks: Arc<Masks>,
     last_purge: u64,
 }
@@ -78,8 +79,9 @@ impl Uploads {
         } else {
             sources.masks_of(graph.unwrap_or(UNNAMED_GRAPH)).into()
         };
-        let filter = self.filter_for(catalog, name.draft.as_deref(), Some((graph, true))).await?;
-        Ok(Screen { filter, masks, last_purge: catalog.inputs.last_purge().version })
+        let view =
+            View::of(self.whole_filter(catalog, name.draft.as_slice()).await?, catalog, name.draft.clone());
+        Ok(Screen { view, masks, last_purge: catalog.inputs.last_purge().version })
     }
 
     /// Stages the `pieces` as the file of a release with that name. The acknowledgement is of no batch.
@@ -120,19 +122,9 @@ impl Uploads {
             self.check_room(&name).map_err(Error::unavailable)?;
         }
         let mut content = new.content()?;
-        let is_screened = !(screen.filter.is_empty() && screen.masks.is_empty());
+        let is_screened = !(screen.view.filter.is_empty() && screen.masks.is_empty());
         if has_part && is_screened && !tessera_failpoints::planted("release-skips-filter") {
-            // The nodes exchange what their sieves have found.
-            let seed = xxhash_rust::xxh3::xxh3_64(&key);
-            content.sieve = Some(
-                Sieve::new(
-                    screen.filter.clone(),
-                    screen.masks.clone(),
-                    self.node.config.memory().uploads / 4,
-                )
-                .with_seed(seed)
-                .into(),
-            );
+            content.sieve = Some(Sieve::new(screen.view.clone(), screen.masks.clone(), &self.node).into());
         }
         let part = has_part.then(|| Part::new(&self.node.config.data, memory_bytes(&self.node)));
         let so_far = Mutex::new((part, Sent::default(), Distinct::default()));

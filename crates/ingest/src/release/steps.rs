@@ -66,18 +66,18 @@ impl Follower {
         |to, message, entries: &_| self.transfers.post(to, message, entries)
     }
 
-    pub async fn sift(self: &Arc<Self>, pass: Pass, is_for_all: bool, found: Found) -> Result<Found, Error> {
-        let Some(sieve) = self.sieve.as_ref().map(|it| Arc::new(it.going_on_from(found))) else {
+    pub async fn sift(self: &Arc<Self>, pass: Arc<Pass>) -> Result<Found, Error> {
+        let Some(sieve) = self.sieve.as_ref().map(|it| Arc::new(it.afresh())) else {
             return Ok(Found::default());
         };
-        self.files.lock().iter_mut().for_each(|(_, is_concerned)| *is_concerned |= is_for_all);
+        self.files.lock().iter_mut().for_each(|(_, is_concerned)| *is_concerned |= pass.is_for_all());
         let (files, own) = (
             Vec::from_iter(self.files.lock().clone().into_iter().enumerate().filter(|it| it.1.1)),
             sieve.clone(),
         );
         let sift = self.on_threads(files, move |this, files| {
             for (number, (part, _)) in files {
-                let left = this.sift_part(&own, pass, &part)?;
+                let left = this.sift_part(&own, &pass, &part)?;
                 left.into_iter().for_each(|left| this.files.lock()[number].0 = left.into());
             }
             Ok(())
@@ -86,9 +86,11 @@ impl Follower {
     }
 
     /// Gives what is left of a `part`, if that is less.
-    fn sift_part(&self, sieve: &Sieve, pass: Pass, part: &SealedPart) -> io::Result<Option<SealedPart>> {
+    fn sift_part(&self, sieve: &Sieve, pass: &Pass, part: &SealedPart) -> io::Result<Option<SealedPart>> {
         let (node, hasher, mut left) =
             (&self.transfers.uploads.node, Hasher::new(self.transfers.open.plan.key), None::<Part>);
+        let deepened = sieve.deepened(pass, part)?;
+        let pass = deepened.as_ref().unwrap_or(pass);
         for (number, chunk) in part.chunks().enumerate() {
             let chunk = self.transfers.may_go_on().and(chunk)?;
             let sifted = sieve.pass(pass, &chunk).map_err(io::Error::other)?;

@@ -82,8 +82,7 @@ impl Uploads {
         admit: impl FnOnce(Chunk) -> Result<(ContentHash, Chunk), Error> + Send + 'static,
         state: &UploadState,
     ) -> Result<(ContentHash, Option<NewChunk>), Error> {
-        let (is_repeat, blocked) =
-            (state.is_repeat, state.blocked.clone().filter(|_| state.content.sieve.is_none()));
+        let (is_repeat, blocked) = (state.is_repeat, state.edit_sieve.clone());
         let is_found = state.has_blocked_term.clone();
         let objection = move |chunk: &Chunk| {
             blocked.as_ref()?.objection(chunk).inspect(|_| is_found.store(true, Relaxed))

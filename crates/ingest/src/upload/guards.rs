@@ -38,7 +38,8 @@ impl Uploads {
                     .filter(|it| before.patterns.binary_search(it).is_err());
                 new.any(|pattern| batch.may_reach(&GraphPatterns(vec![pattern.clone()])))
             });
-            let is_blocked = blocked.as_ref().is_some_and(|before| *before.base() != *uploads.filter(now));
+            let is_blocked =
+                blocked.as_ref().is_some_and(|before| !before.has_same_orders(&uploads.filter(now)));
             let is_purged = last_purge.is_some_and(|it| it != now.inputs.last_purge().version);
             if is_protected || is_blocked || is_purged { Err(Refusal::GuardsChanged) } else { Ok(()) }
         })

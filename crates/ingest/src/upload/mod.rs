@@ -3,6 +3,7 @@
 mod conditions;
 mod digest;
 mod guards;
+mod judging;
 mod meaning;
 mod quads;
 mod releases;
@@ -24,12 +25,16 @@ use tessera_rdf::{Chunk, Opening, Piece};
 use tessera_writes::Survivors;
 use tokio::sync::OnceCell;
 
+pub use self::judging::FindRows;
+use self::judging::Judged;
+pub(crate) use self::judging::Judging;
 use self::meaning::Meaning;
 pub use self::meaning::plain_file_refusal;
 use crate::comparison::SentRows;
 use crate::content::{Content, clearing};
 use crate::content_hash::ContentHash;
 use crate::copies::too_few_machines;
+use crate::filter::View;
 use crate::reach::Reached;
 use crate::refill::Origin;
 use crate::sieve::Sieve;
@@ -63,8 +68,12 @@ pub(crate) struct UploadState {
     writable: Graphs,
     /// The terms that it must not add, unless it was saved before or is being restored.
     blocked: Option<Arc<Filter>>,
-    /// What a release knows of the records of erased people, and how many of those are new.
-    learnt: OnceCell<(Vec<Arc<tessera_api::Setting>>, u64)>,
+    /// Notes the leads of an edit, and takes nothing out.
+    edit_sieve: Option<Arc<Sieve>>,
+    /// If it is a release.
+    judged: Option<Judged>,
+    /// The lists that its commit adds to the filter.
+    blocks: Mutex<Vec<(String, String)>>,
     has_blocked_term: Arc<AtomicBool>,
     /// What the filter left out when it was first saved.
     filtered_before: Option<tessera_api::Filtered>,
@@ -160,7 +169,7 @@ impl Uploads {
         if let (Ok(_), Some(draft)) = (&outcome, &state.draft) {
             self.compare_if_late(draft, &id).boxed().await?;
         }
-        let left_out = state.filtered_before.or(state.filtered()).map(|it| it.to_string());
+        let left_out = state.filtered_before.or(state.content.filtered()).map(|it| it.to_string());
         outcome.map(|(is_new, batch)| (is_new, Batch { left_out, ..batch }))
     }
 
@@ -193,7 +202,6 @@ impl Uploads {
         chunks.extend(admitted);
         self.finish_sifting(&state, &mut chunks).boxed().await?;
         chunks.extend(self.keep_deletions(&state, new.head_test.take()).boxed().await?);
-        self.note_lessons(&state).boxed().await?;
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let (keyed_hash, repeats) = (state.sent.keyed_hash(sent), state.sent.distinct.lock().repeats());
         let taken =
@@ -274,8 +282,9 @@ impl Uploads {
                 is_erasure: state.is_erasure,
                 follows_block: state.is_erasure,
                 blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),
-                learnt: state.learnt().to_vec(),
-                filtered: state.filtered().map(Box::new),
+                filter_drift: state.blocked.as_ref().map_or(0, |it| it.drift(state.draft.as_deref())),
+                learnt: Vec::new(),
+                filtered: state.content.filtered().map(Box::new),
                 is_plain: intent.is_plain && kind == BatchKind::Add,
                 ages: Default::default(),
                 masks: Vec::from_iter(state.remembered.lock().take()),
@@ -291,7 +300,9 @@ impl Uploads {
         } else if source.is_replacing_file(&id) {
             source.traces.parent = Some(self.parent_of(&state, &source).boxed().await?.into());
         }
-        let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
+        let blocks = state.blocks.lock().clone();
+        let upload =
+            Upload { content_hash, chunks, source, blocks, new_through: state.new_through, ..upload };
         let mut batch = Unsaved { id, state, upload, read_at: None, draft, update };
         // Only now is it known which rows of a source's patch change anything.
         if let Some([came, went]) =
@@ -418,9 +429,12 @@ impl Uploads {
         };
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
         let release = new.filter(|it| it.kind == BatchKind::Replace && !it.delivery.is_edit);
-        let release = release.map(|it| (it.graph.as_deref(), !it.intent.is_patch));
         let (filter, filtered_before) = (
-            self.filter_for(&catalog, draft.as_deref(), release).boxed().await?,
+            if new.is_some() {
+                self.whole_filter(&catalog, draft.as_slice()).boxed().await?
+            } else {
+                Arc::default()
+            },
             saved.and_then(|it| it.source.traces.filtered.as_deref().copied()),
         );
         // A refill has to give the rows that were saved, whatever has been erased since.
@@ -430,10 +444,10 @@ impl Uploads {
         } else {
             !filter.is_empty() || !masks.is_empty()
         };
-        if is_sifted && new.is_some_and(|new| new.kind == BatchKind::Replace && !new.delivery.is_edit) {
-            content.sieve =
-                Some(Arc::new(Sieve::new(filter.clone(), masks, self.node.config.memory().uploads / 4)));
-        }
+        let view = View::of(filter.clone(), &catalog, draft.clone());
+        let sieve = (is_sifted && new.is_some()).then(|| Arc::new(Sieve::new(view, masks, &self.node)));
+        let edit_sieve = sieve.clone().filter(|_| release.is_none() && saved.is_none());
+        content.sieve = sieve.filter(|_| release.is_some());
         let state = UploadState {
             content,
             sent,
@@ -450,7 +464,9 @@ impl Uploads {
             is_erasure: new.is_some_and(|new| new.is_erasure),
             blocked: (new.is_some() && saved.is_none()).then_some(filter),
             filtered_before,
-            learnt: OnceCell::new(),
+            edit_sieve,
+            judged: release.map(Judged::of),
+            blocks: Mutex::default(),
             has_blocked_term: Arc::default(),
             writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
             draft,

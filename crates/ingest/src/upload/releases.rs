@@ -72,7 +72,6 @@ impl Uploads {
                 outcome => break outcome?,
             }
         };
-        Box::pin(self.note_lessons(&state)).await?;
         let Compared { chunks: [came, went], rows, remembered } = compared;
         let [came_rows, went_rows] = [&came, &went].map(|it| it.iter().map(|it| it.triples).sum::<u64>());
         let (base, clearing) =
@@ -83,7 +82,7 @@ impl Uploads {
             came_rows + went_rows == 0
                 && new.intent.may_be_unchanged
                 && base.source.traces.unclear_nodes() <= unclear
-                && base.source.traces.learnt == state.learnt()
+                && state.blocks.lock().is_empty()
         });
         let content_hash = content_hash(&comparison, came_rows + went_rows + comparison.sent().rows - rows);
         let keyed_hash = keyed_hash(&comparison);

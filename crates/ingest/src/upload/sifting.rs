@@ -1,43 +1,25 @@
-//! Finishes the work of the [sieve](crate::sieve), once all chunks of a release have come.
+//! Finishes the work of the [sieve](crate::sieve), once all chunks of a write have come.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessera_api::{Filtered, Setting};
 use tessera_catalog::NewChunk;
 use tessera_node::Error;
 use tessera_rdf::Chunk;
 use tokio::task::spawn_blocking;
 
-use super::UploadState;
+use super::{Judging, UploadState};
 use crate::sieve::{Pass, Sieve};
 use crate::{HeadTest, Uploads};
 
 impl UploadState {
-    /// What its record is to say of the records of erased people.
-    pub(super) fn learnt(&self) -> &[Arc<Setting>] {
-        self.learnt.get().map_or(&[], |it| &it.0)
-    }
-
-    /// What has been left out of it.
-    pub(super) fn filtered(&self) -> Option<Filtered> {
-        Some(Filtered { new_records: self.learnt.get().map_or(0, |it| it.1), ..self.content.filtered()? })
+    /// That of a release or of an edit.
+    pub(super) fn sieve(&self) -> Option<&Arc<Sieve>> {
+        self.content.sieve.as_ref().or(self.edit_sieve.as_ref())
     }
 }
 
 impl Uploads {
-    /// Notes what the sieve has found. A sender who may change only some graphs must not decide what the others lose, so those
-    /// findings wait for `tessera erase`.
-    pub(super) async fn note_lessons(&self, state: &UploadState) -> Result<(), Error> {
-        let (Some(sieve), may_block) = (state.content.sieve.clone(), state.writable.is_all()) else {
-            return Ok(());
-        };
-        _ = state
-            .learnt
-            .set(spawn_blocking(move || sieve.lessons(may_block)).await.map_err(Error::internal)?);
-        Ok(())
-    }
-
     /// Takes the nodes that belong to erased terms out of the chunks that are `written`. The files that they no longer use go with the
     /// upload's job.
     pub(crate) async fn finish_sifting(
@@ -45,9 +27,9 @@ impl Uploads {
         state: &UploadState,
         written: &mut Vec<NewChunk>,
     ) -> Result<(), Error> {
-        let Some(sieve) = &state.content.sieve else { return Ok(()) };
-        for (pass, _) in sieve.passes() {
-            *written = self.sift_written(state, (sieve, pass), std::mem::take(written)).await?;
+        let (Some(sieve), mut judging) = (state.sieve(), Judging::default()) else { return Ok(()) };
+        while let Some(pass) = self.next_pass(state, &mut judging).await? {
+            *written = self.sift_written(state, (sieve, pass.into()), std::mem::take(written)).await?;
         }
         Ok(())
     }
@@ -81,7 +63,7 @@ impl Uploads {
     async fn sift_written(
         &self,
         state: &UploadState,
-        (sieve, pass): (&Arc<Sieve>, Pass),
+        (sieve, pass): (&Arc<Sieve>, Arc<Pass>),
         written: Vec<NewChunk>,
     ) -> Result<Vec<NewChunk>, Error> {
         let mut left = Vec::new();
@@ -90,10 +72,10 @@ impl Uploads {
                 0 => state.unwritten.lock()[chunk.file.label.id.number as usize].clone(),
                 _ => self.read_new(&chunk.file).await?,
             };
-            let (sieve, core) = (sieve.clone(), self.cores.clone().acquire_owned().await);
+            let (sieve, pass, core) = (sieve.clone(), pass.clone(), self.cores.clone().acquire_owned().await);
             let sift = move || {
                 let (_core, chunk) = (core, Chunk::decode(&bytes).map_err(Error::internal)?);
-                Ok::<_, Error>(sieve.pass(pass, &chunk)?.map(|it| (it.triples.len() as u64, it.encode())))
+                Ok::<_, Error>(sieve.pass(&pass, &chunk)?.map(|it| (it.triples.len() as u64, it.encode())))
             };
             match spawn_blocking(sift).await.map_err(Error::internal)?? {
                 None => left.push(chunk),

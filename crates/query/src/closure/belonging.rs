@@ -86,6 +86,28 @@ impl Closure {
         Ok(rows)
     }
 
+    /// The asserted triples by which an inverse functional property identifies any of some `iris`.
+    pub fn keyed_rows(&self, iris: &[&[u8]]) -> Result<Vec<[String; 3]>> {
+        let [Some(is_a), Some(kind)] =
+            self.keys(View::Expanded, &[TYPE, KEY_KINDS[0].0].map(str::as_bytes))?[..]
+        else {
+            return Ok(Vec::new());
+        };
+        let declared = self.triples(View::Expanded, &[[None, Some(is_a), Some(kind)]], None)?.concat();
+        let names = self.names(View::Expanded, declared.iter().map(|it| it[0]).collect())?;
+        let properties =
+            self.keys(View::Asserted, &Vec::from_iter(declared.iter().flat_map(|it| names.of(it[0]))))?;
+        let nodes = self.keys(View::Asserted, iris)?;
+        let patterns = nodes
+            .iter()
+            .flatten()
+            .flat_map(|&node| properties.iter().flatten().map(move |&it| [Some(node), Some(it), None]));
+        let mut triples = self.triples(View::Asserted, &Vec::from_iter(patterns), None)?.concat();
+        triples.retain(|it| it[2].kind() != Kind::Blank);
+        let names = self.names(View::Asserted, triples.concat())?;
+        Ok(triples.into_iter().map(|triple| triple.map(|it| names.text(it))).collect())
+    }
+
     fn is_of_kind(&self, property: &[u8], kind: &str) -> Result<bool> {
         let keys = self.keys(View::Expanded, &[property, TYPE.as_bytes(), kind.as_bytes()])?;
         Ok(keys.iter().all(Option::is_some)

@@ -47,7 +47,7 @@ pub struct Mentioned {
     /// The records, and the blank nodes below them.
     going: BTreeSet<Id>,
     terms: BTreeSet<Id>,
-    /// By the steps that have led to them, the IRIs from which paths go on, each after a term that owns it.
+    /// By the steps that have led to them, the IRIs and literals from which paths go on, each after a term that owns it.
     waypoints: BTreeMap<String, BTreeSet<[Id; 2]>>,
 }
 
@@ -75,7 +75,7 @@ impl Mentioned {
         Self::of_pairs(self.owned.iter().copied().filter(|[_, record]| !is_blank(record)))
     }
 
-    /// The same for the IRIs from which paths go on, after the steps that have led to them.
+    /// The same for the IRIs and literals from which paths go on, after the steps that have led to them.
     pub fn waypoints(&self) -> impl Iterator<Item = (&str, Self)> {
         self.waypoints.iter().map(|(steps, pairs)| (steps.as_str(), Self::of_pairs(pairs.iter().copied())))
     }
@@ -140,7 +140,7 @@ impl Closure {
                 reached.extend(earlier.clone().filter(|_| step.repeats));
                 reached =
                     self.with_same_ends(self.take_step(step, reached)?.into_iter().chain(earlier).collect())?;
-                let named = reached.iter().filter(|it| it[1].kind() == Kind::Iri);
+                let named = reached.iter().filter(|it| !is_blank(&it[1]));
                 waypoints.extend(open.map(|steps| (steps, named.copied().collect())));
             }
             owned.append(&mut reached);
@@ -346,7 +346,7 @@ impl Closure {
         )))
     }
 
-    fn held(&self, patterns: Vec<Pattern>) -> Result<BTreeSet<GraphTriple>> {
+    pub(super) fn held(&self, patterns: Vec<Pattern>) -> Result<BTreeSet<GraphTriple>> {
         let mut held = BTreeSet::new();
         self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut |matches| {
             held.extend(matches.into_iter().map(|(_, triple, graph)| (triple, graph)));

@@ -13,6 +13,7 @@ pub(crate) mod ends;
 pub(crate) mod export;
 pub(crate) mod graphs;
 pub(crate) mod literals;
+mod matching;
 pub(crate) mod mentions;
 pub(crate) mod names;
 pub(crate) mod orphans;

@@ -29,6 +29,14 @@ pub(super) fn entries(
             all.extend([node.as_bytes(), b""].map(|it| [owner.clone(), waypoint_iri(steps, it)]));
         }
     }
+    // By these a later write is found to have the person under another IRI.
+    let iris = Vec::from_iter(terms.iter().filter(|it| it.starts_with('<')).map(String::as_bytes));
+    for [person, predicate, value] in closure.keyed_rows(&iris)? {
+        let key = Key::EMPTY.with(0, predicate.as_bytes(), value.as_bytes());
+        all.extend(
+            [Key::sign_of(predicate.as_bytes()), key, key.end(true)].map(|it| [person.clone(), it.iri()]),
+        );
+    }
     let mut blank = Vec::from_iter(pairs(&closure.blank_aliases(found)?)?.into_iter().map(|it| (it, false)));
     for label in terms.iter().filter(|it| it.starts_with("_:")) {
         let aliases = closure.with_aliases(&[label.as_bytes()])?;

@@ -31,6 +31,9 @@ const RELEASE: u32 = (1 << (KIND_SHIFT - 1)) - 1;
 /// How many rows a chunk has, and what reads it.
 type ReadChunk = (u64, Arc<dyn Fn() -> BoxFuture<'static, Result<Bytes, Error>> + Send + Sync>);
 
+/// Gives the rows of a chunk that count.
+type Counted = Box<dyn Fn(Chunk) -> Chunk + Send + Sync>;
+
 /// A predicate, and if that is `rdf:type`, perhaps a class. Both are as N-Triples writes them.
 type Kind = (String, Option<String>);
 
@@ -58,6 +61,7 @@ pub(super) struct Counts {
 /// Turns rows into records.
 struct Recorder {
     seed: u64,
+    counted: Counted,
     kinds: Mutex<HashMap<Kind, u32>>,
 }
 
@@ -155,6 +159,7 @@ impl Batches {
         catalog: &Catalog,
         (release, chunks): (&Source, Vec<ReadChunk>),
         head: &[(String, Arc<Batch>)],
+        counted: Counted,
     ) -> Result<Change, Error> {
         let Some((_, last)) = head.last() else { return Ok(Change::default()) };
         let (node, is_whole) = (&self.versions.node, release.difference().is_none());
@@ -175,7 +180,7 @@ impl Batches {
         );
         let memory = node.config.memory().uploads / 4;
         let passes = bytes.div_ceil(memory.max(room / 2)).max(1);
-        let recorder = Arc::new(Recorder { seed: fastrand::u64(..), kinds: Mutex::default() });
+        let recorder = Arc::new(Recorder { seed: fastrand::u64(..), counted, kinds: Mutex::default() });
         let mut replay =
             Replay { is_shown: shown > 0, is_whole, row: None, rows: [0; 2], counts: Vec::new() };
         for pass in 0..passes {
@@ -222,8 +227,9 @@ impl Batches {
         &(step, is_asked, (_, ref read)): &(u32, bool, ReadChunk),
     ) -> Result<Vec<u128>, Error> {
         let bytes = read().await?;
-        let record =
-            spawn_in_background(move || Chunk::decode(&bytes).map(|it| (recorder.records(&it, step), it)));
+        let record = spawn_in_background(move || {
+            Chunk::decode(&bytes).map(&recorder.counted).map(|it| (recorder.records(&it, step), it))
+        });
         let (mut records, chunk) = record.await.map_err(Error::internal)?.map_err(Error::internal)?;
         if is_asked {
             let (reader, count) = (self.versions.open_in(catalog, None)?, records.len());

@@ -185,6 +185,7 @@ impl Catalog {
         if source.traces.is_erasure {
             self.settings.note_access_change();
         }
+        self.add_lists(&upload.blocks, source.saved_ms);
         self.free_id_in_drafts(id, batch.sequence);
         self.record_batch(id, batch);
         if replaces_chunks {

@@ -71,6 +71,9 @@ pub struct Upload {
     pub hold: Option<u64>,
     /// The ids of the held batches that are saved just before it, or else it is not.
     pub with: Vec<String>,
+    /// The names and values of the lists that its commit adds to the filter.
+    #[serde(default)]
+    pub blocks: Vec<(String, String)>,
 }
 
 /// A place in the order of changes. Two catalogs at one position have the same batches, labels, withdrawals and rules for their next version.

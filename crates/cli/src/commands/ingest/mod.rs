@@ -57,7 +57,7 @@ pub struct Args {
     /// of its own IRI, and one that they no longer have is emptied
     #[arg(long, requires = "target", group = "makes_release")]
     replace: bool,
-    /// Replace even if under a tenth of the graph's triples would be left, or more is lost than `admin expect` allows
+    /// Replace even if under a tenth of the graph's triples would be left, more is lost than `admin expect` allows, or a node may be an erased person's
     #[arg(long, requires = "makes_release")]
     force: bool,
     /// Have a blank node's label mean the same node in all files of the release
