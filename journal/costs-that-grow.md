@@ -57,6 +57,8 @@ The last is the simplest, and would make [a change of epoch](epochs.md#a-change-
 The engine cannot tell the last two apart. Files: `engine/dataflow/{router,transport,cork}`, `engine/worker/launch`, `run/child/sockets`.
 
 ## Connections
+Small calls have [shared a connection](late-peers.md) since 0.7, by another design than this one.
+
 A connection carries one call at a time, and the pool keeps up to 32 for each peer and lane, in each direction. Multiplex the calls on one connection for each lane and *pair* of nodes, with a library that has a window for each stream, such as `yamux`, where either end may open one.
 That gives two for each peer. The urgent lane keeps its own, [for the same reason as now](busy-nodes.md). The dataflow's link is a third, so the target is met only for the node's own process, or if urgent connections are kept only to voters and partners.
 

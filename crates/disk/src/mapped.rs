@@ -1,4 +1,4 @@
-//! Copies from the page cache without a call to the system. This is the only module with `unsafe`.
+//! Copies from the page cache without a call to the system.
 //!
 //! No reference into a mapping is ever made, so a file that changes underneath can spoil a copy, and nothing else. The caller checks
 //! the copy against a checksum, and if that fails, [reads](crate::read_into) the file in the plain way, which has the last word.

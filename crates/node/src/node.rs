@@ -144,8 +144,13 @@ impl Node {
         Ok(self.consensus.propose(command).boxed().await?)
     }
 
-    /// Makes a call whose reply may be an error in words. Gives up once that node is down or out of reach.
-    pub async fn call_while_up<C, T>(&self, to: NodeId, request: &C, time_max: Duration) -> Result<T, Error>
+    /// Makes a call whose reply may be an error in words. It waits its turn there, and gives up once that node is down, out of reach, or silent for `silence_max`.
+    pub async fn call_while_up<C, T>(
+        &self,
+        to: NodeId,
+        request: &C,
+        silence_max: Duration,
+    ) -> Result<T, Error>
     where
         C: tessera_peer::Call<Reply = Result<T, String>>,
     {
@@ -153,7 +158,8 @@ impl Node {
         catalog.members.nodes().get(&to).ok_or_else(|| Error::unavailable("a node has been removed"))?;
         let addressee = tessera_consensus::addressee(&catalog, to);
         drop(catalog);
-        let reply = self.while_reachable(to, self.network.call(&addressee, request, time_max)).await?;
+        let reply =
+            self.while_reachable(to, self.network.call_patiently(&addressee, request, silence_max)).await?;
         reply.map_err(Error::unavailable)?.map_err(Error::unavailable)
     }
 

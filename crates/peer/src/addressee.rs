@@ -27,11 +27,13 @@ pub struct Addressee {
     pub name: ProcessName,
 }
 
-/// Why a call was not handed to a handler.
+/// Why a call was not answered by a handler.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Declined {
     NotServing,
     Misdirected,
+    /// The request or the reply could not be coded, or the handler panicked.
+    Failed(String),
 }
 
 impl Declined {
@@ -39,6 +41,7 @@ impl Declined {
         match self {
             Self::NotServing => PeerError::NotServing(call),
             Self::Misdirected => PeerError::Misdirected,
+            Self::Failed(why) => PeerError::Broken(std::io::Error::other(format!("{call} failed: {why}"))),
         }
     }
 }

@@ -24,3 +24,18 @@ pub enum PeerError {
     #[error("refused: {0}")]
     Refused(String),
 }
+
+impl PeerError {
+    /// The same error, for another of the calls that waited for one dial.
+    pub(crate) fn duplicate(&self) -> Self {
+        let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
+        match self {
+            Self::Unreachable(error) => Self::Unreachable(copy(error)),
+            Self::Broken(error) => Self::Broken(copy(error)),
+            Self::TimedOut => Self::TimedOut,
+            Self::NotServing(call) => Self::NotServing(call),
+            Self::Misdirected => Self::Misdirected,
+            Self::Refused(why) => Self::Refused(why.clone()),
+        }
+    }
+}

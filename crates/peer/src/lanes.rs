@@ -6,9 +6,12 @@
 
 use std::io;
 use std::num::NonZero;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::Throttle;
 
 /// One thread may be busy with a whole catalog. The leader of a large cluster has use for more.
 const URGENT_THREADS: (usize, usize) = (2, 4);
@@ -18,6 +21,25 @@ const URGENT_THREADS: (usize, usize) = (2, 4);
 pub(crate) enum Lane {
     Ordinary,
     Urgent,
+}
+
+impl Lane {
+    /// A longer request has a connection to itself. An urgent one shares only if it fits a packet, since some links lose all larger ones.
+    pub fn shared_bytes_max(self) -> usize {
+        if self == Self::Urgent { 1_200 } else { 64 << 10 }
+    }
+
+    /// For so long a peer may be silent before its connection is replaced, if its machine takes all that is sent.
+    pub fn behind_max(self) -> Duration {
+        Duration::from_secs(if self == Self::Urgent { 3 } else { 10 })
+    }
+
+    /// Waits until some of the next `bytes` of a message may follow those that are `sent`, and returns how many.
+    /// The start of each goes at once, which is all of most. In the urgent lane only a whole catalog is larger.
+    pub async fn turn(self, throttle: &Throttle, sent: usize, bytes: usize) -> usize {
+        let unthrottled: usize = if self == Self::Urgent { 4 << 20 } else { 64 << 10 };
+        if sent < unthrottled { bytes.min(unthrottled - sent) } else { throttle.turn(bytes).await }
+    }
 }
 
 /// The runtime of each lane. By default both are that of the caller.

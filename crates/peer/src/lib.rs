@@ -3,16 +3,19 @@
 //! know it. All that follows is then encrypted. A call names its [`Addressee`], and no other process carries it out.
 //!
 //! A subsystem declares a [`Call`], answers it with [`Network::handle`] and makes it with
-//! [`Network::call`]. A longer conversation takes a [`Channel`]. The dataflow, which has
+//! [`Network::call`], or [`Network::call_patiently`] if it may have to wait its turn. A longer conversation takes a [`Channel`]. The dataflow, which has
 //! threads of its own, uses a [`BlockingStream`].
 
 mod addressee;
+mod answer;
 mod blocking;
 mod channel;
+mod dial;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod lanes;
+mod link;
 mod names;
 mod network;
 mod pool;

@@ -1,16 +1,14 @@
 //! Typed calls between nodes.
 //!
-//! A connection carries one call at a time, so no call queues behind a file. A
-//! call that is given up leaves its connection to the next, once the reply has come. A request is sent at most once:
-//! whether to retry is the caller's decision. A handler runs to its end even if the caller has
-//! gone.
+//! A request is sent at most once: whether to retry is the caller's decision. A retry costs a late peer nothing, since
+//! it is [held back](crate::pool) until that peer has caught up, and the try before it is [passed over](crate::answer).
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -18,26 +16,27 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::addressee::Declined;
+use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::lanes::{Lane, Runtimes};
 use crate::names::Names;
-use crate::pool::Pool;
-use crate::progress::{Progress, Watched};
+use crate::pool::{Lease, Peer};
+use crate::progress::Progress;
 use crate::quota::Quota;
 use crate::secret::Tls;
-use crate::wire::{self, Connection, Side};
+use crate::wire::{self, Head, Piece};
 use crate::{Addressee, Channel, PeerError, ProcessName, Secret, Throttle};
 
-/// So much of any frame is sent without waiting for a turn, which is all of most. In the urgent lane only a whole catalog is larger.
-const UNTHROTTLED_BYTES: usize = 64 << 10;
-const UNTHROTTLED_URGENT_BYTES: usize = 4 << 20;
-pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+/// No limit is longer, so that adding one to the clock cannot overflow.
+const TIME_MAX: Duration = Duration::from_secs(1 << 30);
+/// A call asks for a sign of life once its connection has been silent for so long.
+const PROBE_AFTER: Duration = Duration::from_secs(2);
+/// If this process itself was held up, the reply may be there unread. It is given as long again, up to this.
+const OWN_DELAY_MAX: Duration = Duration::from_millis(250);
 
 /// A request that one node makes of another.
 ///
@@ -49,21 +48,44 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether a node is taken for failed if this is late. It then has connections and threads that no other work holds up,
     /// so its handler must do little.
     const IS_URGENT: bool = false;
+    /// Whether the reply is a part of a file. The call then has a connection to itself, as any large request has.
+    const HAS_BULK_REPLY: bool = false;
+    /// Whether the handler is dropped, wherever it waits, when the caller gives up. It must then leave nothing half done.
+    const ENDS_WITH_CALLER: bool = false;
     /// What the handler answers; a `Result` if it can fail.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
 #[derive(Clone)]
 pub(crate) enum Handler {
-    /// From a message and where the request starts in it, to the frame of the reply.
-    Call(Arc<dyn Fn(Vec<u8>, usize) -> ReplyFrame + Send + Sync>),
+    Call(CallHandler),
     Channel(Arc<dyn Fn(Channel) -> BoxFuture<'static, ()> + Send + Sync>),
 }
 
+#[derive(Clone)]
+pub(crate) struct CallHandler {
+    /// From a message and where the request starts in it, to the frame of the reply.
+    pub begin: Arc<dyn Fn(Vec<u8>, usize) -> ReplyFrame + Send + Sync>,
+    pub ends_with_caller: bool,
+}
+
 /// What the time limit of a call is on.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Limit {
-    Total(Duration),
-    Stall(Duration),
+    Total,
+    /// The time in which none of its bytes move.
+    Stall,
+    /// The time in which the peer says nothing at all.
+    Silence,
+}
+
+/// A call on its way out.
+struct Outgoing {
+    number: u64,
+    frame: Vec<u8>,
+    lane: Lane,
+    is_alone: bool,
+    limit: (Limit, Duration),
 }
 
 /// With the room that it takes until it has been sent.
@@ -77,8 +99,9 @@ pub struct Network {
     /// Large requests and replies wait for it. So should whatever else the node sends in bulk.
     pub throttle: Arc<Throttle>,
     pub(crate) runtimes: Runtimes,
-    /// One for each lane.
-    pub(crate) pools: [Pool; 2],
+    /// By their addresses.
+    pub(crate) peers: Arc<RwLock<HashMap<String, Arc<Peer>>>>,
+    calls_made: Arc<AtomicU64>,
     names: Arc<Names>,
     pub(crate) handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
     pub(crate) quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
@@ -91,12 +114,13 @@ impl Network {
     /// Without a secret, connections are neither authenticated nor encrypted.
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
-        let (throttle, runtimes, pools, names, handlers, quotas, is_own_name) = Default::default();
+        let (throttle, runtimes, peers, names, handlers, quotas, is_own_name) = Default::default();
         Self {
             tls,
             throttle,
             runtimes,
-            pools,
+            peers,
+            calls_made: Arc::default(),
             names,
             handlers,
             quotas,
@@ -160,7 +184,18 @@ impl Network {
         request: &C,
         time_limit: Duration,
     ) -> Result<C::Reply, PeerError> {
-        self.call_at(&to.address, Some(to.name), request, Limit::Total(time_limit)).await
+        self.call_at(&to.address, Some(to.name), request, (Limit::Total, time_limit)).await
+    }
+
+    /// The same for a call that may have to wait its turn, or take long. It fails only if the process has been silent for `silence_limit`,
+    /// although it is asked for signs of life. So a handler that hangs is never noticed.
+    pub async fn call_patiently<C: Call>(
+        &self,
+        to: &Addressee,
+        request: &C,
+        silence_limit: Duration,
+    ) -> Result<C::Reply, PeerError> {
+        self.call_at(&to.address, Some(to.name), request, (Limit::Silence, silence_limit)).await
     }
 
     /// Calls whoever has the `address`. This is for finding out who that is, and for requests that say themselves whom they are for.
@@ -170,7 +205,7 @@ impl Network {
         request: &C,
         time_limit: Duration,
     ) -> Result<C::Reply, PeerError> {
-        self.call_at(address, None, request, Limit::Total(time_limit)).await
+        self.call_at(address, None, request, (Limit::Total, time_limit)).await
     }
 
     /// The same for a request or reply that may be huge. It takes as long as it needs, unless nothing is sent or received for `stall_limit`.
@@ -180,32 +215,34 @@ impl Network {
         request: &C,
         stall_limit: Duration,
     ) -> Result<C::Reply, PeerError> {
-        self.call_at(address, None, request, Limit::Stall(stall_limit)).await
+        self.call_at(address, None, request, (Limit::Stall, stall_limit)).await
     }
 
     async fn call_at<C: Call>(
         &self,
         address: &str,
-        name: Option<ProcessName>,
+        to: Option<ProcessName>,
         request: &C,
-        limit: Limit,
+        limit: (Limit, Duration),
     ) -> Result<C::Reply, PeerError> {
-        let frame = wire::encode_frame(&(C::NAME, name, request))?;
+        let number = Piece::FIRST_CALL + self.calls_made.fetch_add(1, Relaxed);
+        let frame = wire::encode_frame(&(Head::Call { number, name: C::NAME, to }, request))?;
         let lane = if C::IS_URGENT { Lane::Urgent } else { Lane::Ordinary };
-        // What breaks an urgent call breaks the others too, but not the other way round.
-        let forget = || self.pools[..=lane as usize].iter().for_each(|pool| pool.forget(address));
-        let reply = match lane {
-            Lane::Ordinary => self.exchange_within(limit, address, lane, frame).await,
+        let is_alone = C::HAS_BULK_REPLY || frame.len() > lane.shared_bytes_max();
+        let call = Outgoing { number, frame, lane, is_alone, limit };
+        let (reply, link) = match lane {
+            Lane::Ordinary => self.exchange(address, call).boxed().await?,
             Lane::Urgent => {
                 let (network, address) = (self.clone(), address.to_owned());
-                self.urgently(async move { network.exchange_within(limit, &address, lane, frame).await })
-                    .await
+                self.urgently(async move { network.exchange(&address, call).boxed().await }).await?
             }
         };
-        let reply = reply.inspect_err(|_| forget())?;
         let reply: Result<C::Reply, Declined> = postcard::from_bytes(&reply).map_err(io::Error::other)?;
-        // A new connection may well reach the right process.
-        reply.map_err(|declined| declined.into_error(C::NAME)).inspect_err(|_| forget())
+        if let Err(Declined::Misdirected) = reply {
+            // A new connection may well reach the right process.
+            link.retire();
+        }
+        reply.map_err(|declined| declined.into_error(C::NAME))
     }
 
     /// Answers calls of type `C` from now on, in place of any earlier handler.
@@ -225,14 +262,15 @@ impl Network {
     {
         #[cfg(feature = "fuzzing")]
         crate::fuzzing::register::<C>();
-        let erased = Handler::Call(Arc::new(move |message, start| {
+        let begin = Arc::new(move |message: Vec<u8>, start: usize| -> ReplyFrame {
             let reply = postcard::from_bytes(&message[start..]).map(&handler);
             Box::pin(async {
                 let (reply, room) = reply.map_err(io::Error::other)?.await;
                 Ok((wire::encode_frame(&Ok::<_, Declined>(reply))?, room))
             })
-        }));
-        self.handlers.write().insert(C::NAME, erased);
+        });
+        let handler = CallHandler { begin, ends_with_caller: C::ENDS_WITH_CALLER };
+        self.handlers.write().insert(C::NAME, Handler::Call(handler));
     }
 
     /// Makes large calls of type `C` wait while `bytes` of them are being answered. Their handler must not wait for
@@ -243,8 +281,8 @@ impl Network {
 
     /// Opens a channel to the service `name` of a process.
     pub async fn open(&self, to: &Addressee, name: &'static str) -> Result<Channel, PeerError> {
-        let mut channel = Channel::new(self.dial(&to.address, Lane::Ordinary).await?);
-        channel.sender.send(&(name, Some(to.name))).await?;
+        let mut channel = Channel::new(self.dial(&to.address, Lane::Ordinary).await?.0);
+        channel.sender.send(&Head::Channel { name, to: to.name }).await?;
         let served =
             timeout(self.stretched(HANDSHAKE_TIME_MAX), channel.receiver.receive::<Result<(), Declined>>())
                 .await;
@@ -264,75 +302,64 @@ impl Network {
         self.handlers.write().insert(name, erased);
     }
 
-    async fn exchange_within(
-        &self,
-        limit: Limit,
-        address: &str,
-        lane: Lane,
-        frame: Vec<u8>,
-    ) -> Result<Vec<u8>, PeerError> {
-        let progress = Progress::new();
-        let late = async {
-            match limit {
-                Limit::Total(time) => sleep(self.stretched(time)).await,
-                Limit::Stall(time) => progress.until_stalled(self.stretched(time)).await,
+    fn peer(&self, address: &str) -> Arc<Peer> {
+        let known = self.peers.read().get(address).cloned();
+        known.unwrap_or_else(|| self.peers.write().entry(address.to_owned()).or_default().clone())
+    }
+
+    /// Returns the reply's message, and the connection that brought it.
+    async fn exchange(&self, address: &str, call: Outgoing) -> Result<(Vec<u8>, Lease), PeerError> {
+        let Outgoing { number, frame, lane, is_alone, limit: (limit, time) } = call;
+        let (peer, began, time) = (self.peer(address), Instant::now(), self.stretched(time).min(TIME_MAX));
+        let link = unless_late(peer.lease(self, address, lane, is_alone), || began + time).await??;
+        let progress = Arc::new(Progress::new());
+        let active = || progress.last().max(link.heard());
+        let due = || match limit {
+            Limit::Total => began + time,
+            Limit::Stall => progress.last() + time,
+            Limit::Silence => active() + time,
+        };
+        let probe = async {
+            let pause = if limit == Limit::Silence { PROBE_AFTER.min(time / 4) } else { PROBE_AFTER };
+            loop {
+                let asked = Instant::now();
+                until(|| active().max(asked) + pause).await;
+                link.probe();
+                if limit != Limit::Silence {
+                    std::future::pending::<()>().await;
+                }
             }
         };
-        tokio::select! {
+        let reply = tokio::select! {
             biased;
-            reply = self.exchange(address, lane, frame, &progress) => reply,
-            () = late => Err(PeerError::TimedOut),
-        }
-    }
-
-    async fn exchange(
-        &self,
-        address: &str,
-        lane: Lane,
-        frame: Vec<u8>,
-        progress: &Progress,
-    ) -> Result<Vec<u8>, PeerError> {
-        let pool = &self.pools[lane as usize];
-        let mut connection = match pool.take(address) {
-            Some(connection) => connection,
-            None => self.dial(address, lane).await?,
+            reply = unless_late(link.call((number, frame), is_alone, progress.clone()), due) => reply??,
+            never = probe => never,
         };
-        self.write_frame(&mut Watched(&mut connection, progress), &frame, lane).await?;
-        drop(frame);
-        let (first, mut connection) = pool.await_reply(address, connection).await?;
-        progress.note_now();
-        let reply = wire::read_frame(&mut [first].chain(Watched(&mut connection, progress))).await?;
-        pool.give_back(address, connection);
-        Ok(reply)
+        Ok((reply, link))
     }
+}
 
-    pub(crate) async fn write_frame(
-        &self,
-        connection: &mut (impl AsyncWrite + Unpin),
-        mut frame: &[u8],
-        lane: Lane,
-    ) -> io::Result<()> {
-        let mut bytes =
-            frame.len().min(if lane == Lane::Urgent { UNTHROTTLED_URGENT_BYTES } else { UNTHROTTLED_BYTES });
+/// Waits for a moment that may be put off meanwhile.
+async fn until(due: impl Fn() -> Instant) {
+    while Instant::now() < due() {
+        sleep_until(due()).await;
+    }
+}
+
+async fn unless_late<T>(work: impl Future<Output = T>, due: impl Fn() -> Instant) -> Result<T, PeerError> {
+    let late = async {
         loop {
-            wire::write(connection, &frame[..bytes]).await?;
-            frame = &frame[bytes..];
-            if frame.is_empty() {
-                return Ok(());
+            until(&due).await;
+            tokio::time::sleep(due().elapsed().min(OWN_DELAY_MAX)).await;
+            if due() <= Instant::now() {
+                break;
             }
-            bytes = self.throttle.turn(frame.len()).await;
         }
-    }
-
-    async fn dial(&self, address: &str, lane: Lane) -> Result<Connection, PeerError> {
-        let connect = async {
-            let socket = async { TcpStream::connect(&*self.resolve(address, 1).await?).await };
-            let mut socket = socket.await.map_err(PeerError::Unreachable)?;
-            wire::greet(&mut socket, self.tls.is_some(), lane).await?;
-            wire::secure(socket, self.tls.as_deref(), Side::Dialling).await
-        };
-        let late = |_| PeerError::Unreachable(io::ErrorKind::TimedOut.into());
-        timeout(self.stretched(HANDSHAKE_TIME_MAX), connect.boxed()).await.map_err(late)?
+    };
+    tokio::select! {
+        biased;
+        done = work => Ok(done),
+        () = late => Err(PeerError::TimedOut),
     }
 }
 

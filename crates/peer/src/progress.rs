@@ -1,15 +1,12 @@
-//! A limit on the time in which a call makes no progress, for calls of any size on links of any speed.
+//! Notes when a call last made progress, so that a limit on its stalls suits calls of any size on links of any speed.
 
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, sleep_until};
-
-use crate::wire::Connection;
+use tokio::time::Instant;
 
 /// When a call last sent or received anything, or else when it began.
 pub(crate) struct Progress(Mutex<Instant>);
@@ -19,30 +16,22 @@ impl Progress {
         Self(Instant::now().into())
     }
 
-    /// Returns once there has been none for so long.
-    pub async fn until_stalled(&self, time: Duration) {
-        let due = || *self.0.lock() + time;
-        while Instant::now() < due() {
-            sleep_until(due()).await;
-        }
-    }
-
-    pub fn note_now(&self) {
-        *self.0.lock() = Instant::now();
+    pub fn last(&self) -> Instant {
+        *self.0.lock()
     }
 
     fn note<T>(&self, poll: Poll<T>) -> Poll<T> {
         if poll.is_ready() {
-            self.note_now();
+            *self.0.lock() = Instant::now();
         }
         poll
     }
 }
 
 /// A connection that notes its progress.
-pub(crate) struct Watched<'a>(pub &'a mut Connection, pub &'a Progress);
+pub(crate) struct Watched<'a, C>(pub &'a mut C, pub &'a Progress);
 
-impl AsyncRead for Watched<'_> {
+impl<C: AsyncRead + Unpin> AsyncRead for Watched<'_, C> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -52,7 +41,7 @@ impl AsyncRead for Watched<'_> {
     }
 }
 
-impl AsyncWrite for Watched<'_> {
+impl<C: AsyncWrite + Unpin> AsyncWrite for Watched<'_, C> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.1.note(Pin::new(&mut self.0).poll_write(cx, bytes))
     }

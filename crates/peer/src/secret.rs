@@ -59,7 +59,10 @@ impl Secret {
 /// The cryptography behind all of tessera's TLS.
 #[allow(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
 pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The first is the one that a handshake uses, and P-384 costs many times as much.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    Arc::new(provider)
 }
 
 /// Both ends of mutual TLS.

@@ -1,29 +1,29 @@
-//! Takes in peers' connections, and answers the calls on each in turn.
+//! Takes in peers' connections.
 //!
 //! Connections are accepted and greeted in the urgent [lane](crate::lanes), which costs little. The handshake and the calls
 //! are then the work of the lane that the peer has asked for.
 
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::addressee::Declined;
+use crate::dial::{GREETING_TIME_MAX, HANDSHAKE_TIME_MAX};
 use crate::lanes::Lane;
-use crate::network::{HANDSHAKE_TIME_MAX, Handler};
-use crate::pool::Pool;
-use crate::quota::FREE_BYTES;
-use crate::wire::{self, Connection, Side};
-use crate::{Channel, Network, PeerError, PendingConnection, ProcessName, Unauthenticated};
+use crate::wire::{self, Side};
+use crate::{Network, PeerError, PendingConnection, Unauthenticated};
 
 /// Anybody can be refused, which must not fill the log.
 const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
 const CLOSE_UNUSED_EVERY: Duration = Duration::from_secs(10);
+/// A small reply waits behind so much of large ones that the kernel has yet to send.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
 impl Network {
     /// Answers peers on `listener`. Dropping the future closes it and all its connections.
@@ -40,7 +40,7 @@ impl Network {
     async fn keep_closing_unused(&self) {
         loop {
             sleep(CLOSE_UNUSED_EVERY).await;
-            self.pools.iter().for_each(Pool::close_unused);
+            self.peers.read().values().for_each(|peer| peer.close_unused());
         }
     }
 
@@ -78,48 +78,20 @@ impl Network {
         pending: PendingConnection,
         evicted: Arc<Notify>,
     ) -> Result<(), PeerError> {
-        let limit = self.stretched(HANDSHAKE_TIME_MAX);
+        let limit = self.stretched(GREETING_TIME_MAX);
         let lane =
             in_time(limit, wire::greet(&mut socket, self.tls.is_some(), Lane::Ordinary), &evicted).await?;
+        #[cfg(target_os = "linux")]
+        // Only time is at stake where the kernel refuses.
+        drop(socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX));
         let (network, socket) = (self.clone(), socket.into_std()?);
         let converse = async move {
             let secure = wire::secure(TcpStream::from_std(socket)?, network.tls.as_deref(), Side::Accepting);
-            let connection = in_time(limit, secure, &evicted).await?;
+            let connection = in_time(network.stretched(HANDSHAKE_TIME_MAX), secure, &evicted).await?;
             drop(pending);
-            network.answer(connection, lane).await
+            network.answer(Box::new(BufReader::new(connection)), lane).await
         };
         self.runtimes.run(lane, converse).await
-    }
-
-    async fn answer(&self, mut connection: Connection, lane: Lane) -> Result<(), PeerError> {
-        loop {
-            let (mut message, bytes) = wire::read_start(&mut connection, FREE_BYTES).await?;
-            let ((name, addressee), request) =
-                postcard::take_from_bytes::<(&str, Option<ProcessName>)>(&message)
-                    .map_err(io::Error::other)?;
-            let start = message.len() - request.len();
-            let handler = match addressee {
-                Some(addressee) if !self.is_own_name(addressee) => Err(Declined::Misdirected),
-                _ => self.handlers.read().get(name).cloned().ok_or(Declined::NotServing),
-            };
-            let quota = (bytes > FREE_BYTES).then(|| self.quotas.read().get(name).cloned()).flatten();
-            let room = match &quota {
-                Some(quota) => Some(quota.admit(&mut connection, &mut message, bytes).await?),
-                None => wire::read_rest(&mut connection, &mut message, bytes).await.map(|()| None)?,
-            };
-            let (reply, _reply_room) = match handler {
-                Ok(Handler::Call(handler)) => handler(message, start).await?,
-                Ok(Handler::Channel(handler)) => {
-                    let mut channel = Channel::new(connection);
-                    channel.sender.send(&Ok::<_, Declined>(())).await?;
-                    handler(channel).await;
-                    return Ok(());
-                }
-                Err(declined) => (wire::encode_frame(&Err::<(), _>(declined))?, None),
-            };
-            drop(room);
-            self.write_frame(&mut connection, &reply, lane).await?;
-        }
     }
 }
 

@@ -1,24 +1,27 @@
-//! What travels on a connection: a greeting each way, TLS if there is a secret, then frames.
+//! What travels on a connection: a greeting each way, TLS if there is a secret, then messages.
+//!
+//! The end that has dialled sends frames, each with a [`Head`], and the other answers in [`Piece`]s. On a channel both send plain frames.
 
 use std::io;
 use std::time::Duration;
 
 use postcard::ser_flavors::Size;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tessera_release::WIRE_FORMAT;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::bytes::Buf;
 
-use crate::PeerError;
 use crate::lanes::Lane;
 use crate::secret::Tls;
+use crate::{PeerError, ProcessName};
 
 /// The largest request or reply. Only a catalog with millions of batches comes near it; files travel in pieces.
 pub const FRAME_BYTES_MAX: usize = u32::MAX as usize;
 /// Memory for a frame is set aside in these steps, as the frame arrives.
-const STEP_BYTES: usize = 64 << 20;
+pub(crate) const STEP_BYTES: usize = 64 << 20;
 
 /// The flags in the last byte of a greeting. Only the end that dials says the lane.
 const HAS_SECRET: u8 = 1;
@@ -100,6 +103,54 @@ pub(crate) async fn secure(
             Box::new(secured.await.map_err(handshake_error)?)
         }
     })
+}
+
+/// How a caller's message begins.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Head<'a> {
+    /// The request follows. No other call on the connection has the number.
+    Call { number: u64, name: &'a str, to: Option<ProcessName> },
+    /// The connection is a channel from now on.
+    Channel { name: &'a str, to: ProcessName },
+    /// Nobody waits for the call with this number, if there is one. It is answered with a receipt.
+    Leave(u64),
+}
+
+/// What precedes some bytes of a reply's message.
+pub(crate) struct Piece {
+    /// That of the call.
+    pub number: u64,
+    pub bytes: usize,
+    /// Of the whole message, with these.
+    pub bytes_left: usize,
+}
+
+impl Piece {
+    /// The numbers that no call has. Their pieces are empty.
+    pub const RECEIPT: u64 = 0;
+    pub const SIGN_OF_LIFE: u64 = 1;
+    pub const FIRST_CALL: u64 = 2;
+
+    pub async fn read(connection: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        let head = connection.read_u128().await?;
+        Ok(Self {
+            bytes_left: (head >> 96) as usize,
+            bytes: (head >> 64) as u32 as usize,
+            number: head as u64,
+        })
+    }
+
+    pub async fn write(self, connection: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+        let head = ((self.bytes_left as u128) << 96 | (self.bytes as u128) << 64 | u128::from(self.number))
+            .to_be_bytes();
+        connection.write_all_buf(&mut Buf::chain(&head[..], bytes)).await?;
+        connection.flush().await
+    }
+}
+
+/// A frame without its length.
+pub(crate) fn message_of(frame: &[u8]) -> &[u8] {
+    &frame[size_of::<u32>()..]
 }
 
 /// A frame: the length of the encoded message, then the message.

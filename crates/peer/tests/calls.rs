@@ -168,7 +168,8 @@ async fn large_calls_keep_to_their_quota_and_a_stalled_one_keeps_nobody_out() {
         .unwrap();
     let mut greeting = [0; 9];
     stalled.read_exact(&mut greeting).await.unwrap();
-    let half_a_call = [&greeting[..], &(1u32 << 20).to_be_bytes(), b"\x04echo\0", &[0; 1 << 19]].concat();
+    let half_a_call =
+        [&greeting[..], &(1u32 << 20).to_be_bytes(), b"\0\x02\x04echo\0", &[0; 1 << 19]].concat();
     stalled.write_all(&half_a_call).await.unwrap();
 
     let request = Echo(vec![7; 1 << 20].into());
@@ -188,7 +189,8 @@ async fn slow_calls_beyond_their_quota_arrive_in_files() {
         open.filter(|it| it.path().read_link().is_ok_and(|path| path.starts_with(&scratch))).count()
     };
     let content = Vec::from_iter((0..1 << 20).map(|n: u32| (n % 251) as u8));
-    let message = postcard::to_stdvec(&(Echo::NAME, Some(NAME), Echo(content.clone().into()))).unwrap();
+    let message =
+        postcard::to_stdvec(&(0u8, 2u64, Echo::NAME, Some(NAME), Echo(content.clone().into()))).unwrap();
     let (first_half, second_half) = message.split_at(1 << 19);
     let (go_on, going_on) = tokio::sync::watch::channel(false);
     let call = async || {
@@ -198,8 +200,13 @@ async fn slow_calls_beyond_their_quota_arrive_in_files() {
         socket.write_all(&[&greeting[..], &length, first_half].concat()).await.unwrap();
         going_on.clone().wait_for(|it| *it).await.unwrap();
         socket.write_all(second_half).await.unwrap();
-        let mut reply = vec![0; socket.read_u32().await.unwrap() as usize];
-        socket.read_exact(&mut reply).await.unwrap();
+        let (mut reply, mut is_whole) = (Vec::new(), false);
+        while !is_whole {
+            let (left, bytes) = (socket.read_u32().await.unwrap(), socket.read_u32().await.unwrap());
+            is_whole = left > 0 && left == bytes;
+            let _number = socket.read_u64().await.unwrap();
+            (&mut socket).take(bytes.into()).read_to_end(&mut reply).await.unwrap();
+        }
         assert!(reply.ends_with(&content));
     };
     let two_in_files = async {
@@ -257,32 +264,4 @@ async fn a_transfer_outlasts_its_limit_for_as_long_as_it_makes_progress() {
     let (caller, request, limit) = (network(None), Echo(vec![7; 120].into()), Duration::from_secs(5));
     assert_eq!(caller.transfer(&slow.address, &request, limit).await.unwrap(), request.0);
     assert!(matches!(caller.transfer(&slow.address, &Hang, limit / 50).await, Err(PeerError::TimedOut)));
-}
-
-#[tokio::test]
-async fn a_call_that_is_cancelled_leaves_its_connection_to_the_next() {
-    let (server, client, (listener, proxy)) = (network(Some("one")), network(Some("one")), listen().await);
-    let served = tessera_peer::offset_port(&echoing(&server).await.address, 1).unwrap();
-    let (dialled, connections) = std::sync::mpsc::channel();
-    tokio::spawn(async move {
-        while let (Ok((mut asked, _)), Ok(())) = (listener.accept().await, dialled.send(())) {
-            let mut answering = tokio::net::TcpStream::connect(&served).await.unwrap();
-            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut asked, &mut answering).await });
-        }
-    });
-    let (arrived, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
-    server.handle(move |Hang| {
-        let (answer, answered) = tokio::sync::oneshot::channel::<()>();
-        arrived.send(answer).unwrap();
-        async { _ = answered.await }
-    });
-    for _ in 0..50 {
-        tokio::select! {
-            early = client.call(&proxy, &Hang, PATIENCE) => panic!("answered: {early:?}"),
-            _answered_when_dropped = arrivals.recv() => {}
-        }
-    }
-    let request = Echo(vec![7; 100].into());
-    assert_eq!(client.call(&proxy, &request, PATIENCE).await.unwrap(), request.0);
-    assert!(connections.try_iter().count() < 25);
 }

@@ -6,7 +6,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap},
-    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -177,15 +176,6 @@ impl Call for Progress {
 /// Waits until this node's copy of the catalog shows that the attempt is over.
 pub(crate) async fn attempt_ended(node: &Node, attempt: JobId) {
     _ = node.consensus.watch().wait_for(|catalog| catalog.is_closed(attempt)).await;
-}
-
-/// `None` if there is no coordinator, or it does not answer, or it does not know of the attempt.
-pub(crate) async fn call_coordinator<T>(
-    node: &Node,
-    call: &impl Call<Reply = Option<T>>,
-    limit: Duration,
-) -> Option<T> {
-    node.network.call(&node.consensus.leader_addressee()?, call, limit).await.ok()?
 }
 
 pub(crate) fn most_derived(counts: &HashMap<(usize, Id), u64>) -> Derived {

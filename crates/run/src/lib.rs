@@ -26,7 +26,7 @@ use std::time::Duration;
 use tessera_catalog::{Catalog, JobId, Outcome, RunCommand, Slot};
 use tessera_node::{Error, Node, now_ms};
 
-use self::calls::{attempt_ended, call_coordinator, most_derived};
+use self::calls::{attempt_ended, most_derived};
 pub use self::child::reason_for_parent;
 use self::segment_files::{file_error, stage};
 
@@ -79,5 +79,6 @@ pub async fn join_run(node: &Node, version: u64) -> Result<Option<u64>, Error> {
 
 /// The coordinator's statistics of an attempt under way, as JSON.
 pub async fn details_so_far(node: &Node, attempt: JobId) -> Option<String> {
-    call_coordinator(node, &calls::Progress(attempt), DETAILS_TIME_MAX).await
+    let leader = node.consensus.leader_addressee()?;
+    node.network.call(&leader, &calls::Progress(attempt), DETAILS_TIME_MAX).await.ok()?
 }

@@ -9,54 +9,73 @@ use tessera_catalog::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{broadcast, mpsc, oneshot};
 
 use crate::harness::{Cluster, retry};
+use crate::links::{GREETING_BYTES, read_frame};
 
 const PROPOSAL: &[u8] = b"catalog.propose";
 
 /// Is handed the next proposal on its way to the leader.
 type Trap = Arc<Mutex<Option<oneshot::Sender<Held>>>>;
 
+/// The frame of a proposal. The other calls on its connection pass it.
 struct Held {
-    bytes: Vec<u8>,
-    sender: TcpStream,
-    leader: TcpStream,
+    frame: Vec<u8>,
+    to_leader: mpsc::UnboundedSender<Vec<u8>>,
+    /// The numbers of the calls that the leader has answered since.
+    answered: broadcast::Receiver<u64>,
 }
 
 impl Held {
     /// Returns once the leader has answered.
     async fn deliver(mut self) {
-        self.leader.write_all(&self.bytes).await.unwrap();
-        let mut reply = vec![0; self.leader.read_u32().await.unwrap() as usize];
-        self.leader.read_exact(&mut reply).await.unwrap();
-        self.sender.write_all(&[&(reply.len() as u32).to_be_bytes(), &reply[..]].concat()).await.ok();
+        let (_kind, number): (u8, u64) = postcard::from_bytes(&self.frame[4..]).unwrap();
+        self.to_leader.send(self.frame).unwrap();
+        while self.answered.recv().await.unwrap() != number {}
     }
 }
 
-async fn pass_on(mut sender: TcpStream, leader: SocketAddr, trap: Trap) -> std::io::Result<()> {
-    let (mut leader, mut up, mut down) = (TcpStream::connect(leader).await?, [0; 4096], [0; 4096]);
-    loop {
-        tokio::select! {
-            read = sender.read(&mut up) => {
-                let bytes = &up[..read?];
-                // On a new connection it may come in one piece with the greeting.
-                let is_proposal = bytes.windows(PROPOSAL.len()).any(|it| it == PROPOSAL);
-                let waiting = trap.lock().take_if(|_| is_proposal);
-                if let Some(waiting) = waiting {
-                    _ = waiting.send(Held { bytes: bytes.to_vec(), sender, leader });
-                    return Ok(());
-                } else if bytes.is_empty() {
-                    return Ok(());
+async fn pass_on(sender: TcpStream, leader: SocketAddr, trap: Trap) -> std::io::Result<()> {
+    let leader = TcpStream::connect(leader).await?;
+    [&sender, &leader].iter().for_each(|socket| _ = socket.set_nodelay(true));
+    let ((mut asked, mut back), (mut replies, mut on)) = (sender.into_split(), leader.into_split());
+    let ((to_leader, mut queued), answered) =
+        (mpsc::unbounded_channel::<Vec<u8>>(), broadcast::Sender::new(4096));
+    tokio::io::copy(&mut (&mut asked).take(GREETING_BYTES as u64), &mut on).await?;
+    tokio::io::copy(&mut (&mut replies).take(GREETING_BYTES as u64), &mut back).await?;
+    let take = async {
+        while let Some(frame) = read_frame(&mut asked).await {
+            match trap.lock().take_if(|_| frame.windows(PROPOSAL.len()).any(|it| it == PROPOSAL)) {
+                Some(waiting) => {
+                    _ = waiting.send(Held {
+                        frame,
+                        to_leader: to_leader.clone(),
+                        answered: answered.subscribe(),
+                    });
                 }
-                leader.write_all(bytes).await?;
+                None => _ = to_leader.send(frame),
             }
-            read = leader.read(&mut down) => match read? {
-                0 => return Ok(()),
-                bytes => sender.write_all(&down[..bytes]).await?,
-            },
         }
-    }
+        drop(to_leader);
+        std::io::Result::Ok(())
+    };
+    let send = async move {
+        while let Some(frame) = queued.recv().await {
+            on.write_all(&frame).await?;
+        }
+        Ok(())
+    };
+    let answer = async {
+        while let Ok(head) = replies.read_u128().await {
+            let mut piece = head.to_be_bytes().to_vec();
+            (&mut replies).take(((head >> 64) as u32).into()).read_to_end(&mut piece).await?;
+            _ = back.write_all(&piece).await;
+            _ = answered.send(head as u64);
+        }
+        Err::<(), _>(std::io::ErrorKind::UnexpectedEof.into())
+    };
+    tokio::try_join!(take, send, answer).map(drop)
 }
 
 async fn relay(listener: TcpListener, leader: SocketAddr, trap: Trap) {

@@ -1,19 +1,18 @@
 //! Reads while the leader is gone, or cannot finish what it has begun.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessera_catalog::{Catalog, RunCommand};
 use tessera_consensus::Error;
 
 use crate::harness::{Cluster, retry};
-use crate::links::{is_call, link};
+use crate::links::{is_call, lose_calls};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_majority_answers_reads_without_a_leader_and_a_minority_does_not() {
     let mut cluster = Cluster::created(6).await;
     for node in 0..6 {
-        link(cluster.intercept(node).await, |piece| (!is_call(piece, "raft.vote")).then_some(Duration::ZERO));
+        lose_calls(cluster.intercept(node).await, |call| is_call(call, "raft.vote"));
     }
     let (leader, voters) = (cluster.leader().await, cluster.voters());
     cluster.save(leader).await;
@@ -35,11 +34,10 @@ async fn what_followers_have_committed_for_the_leader_shows_in_every_later_read(
     let leader = cluster.leader().await;
     let reached = (leader + 1) % 5;
     for node in (0..5).filter(|node| *node != reached) {
-        link(cluster.intercept(node).await, |piece| {
-            let is_lost = (is_call(piece, "raft.append") && is_call(piece, NAME))
-                || is_call(piece, "raft.vote")
-                || is_call(piece, "catalog.read");
-            (!is_lost).then_some(Duration::ZERO)
+        lose_calls(cluster.intercept(node).await, |call| {
+            (is_call(call, "raft.append") && is_call(call, NAME))
+                || is_call(call, "raft.vote")
+                || is_call(call, "catalog.read")
         });
     }
     let rules = Arc::new(vec![tessera_rules::RuleFile { name: NAME.into(), text: String::new() }]);

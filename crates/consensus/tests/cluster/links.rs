@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::harness::{Cluster, eventually, retry};
 
 /// The greeting is a piece of its own. If it were held up with the first call, the node would hang up.
-const GREETING_BYTES: usize = 9;
+pub const GREETING_BYTES: usize = 9;
 
 /// How long these bytes take to reach the node. `None` if they never do.
 type Delay = fn(&[u8]) -> Option<Duration>;
@@ -66,6 +66,38 @@ pub fn link((listener, node): (TcpListener, SocketAddr), delay: Delay) -> JoinHa
             });
         }
     })
+}
+
+/// The next frame that a caller sends after its greeting, with its length.
+pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> Option<Vec<u8>> {
+    let bytes = from.read_u32().await.ok()?;
+    let mut frame = bytes.to_be_bytes().to_vec();
+    from.take(bytes.into()).read_to_end(&mut frame).await.ok()?;
+    Some(frame)
+}
+
+/// Stands between a node and its callers, and loses single calls. The others on the same connection arrive.
+pub fn lose_calls((listener, node): (TcpListener, SocketAddr), is_lost: fn(&[u8]) -> bool) {
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut node = TcpStream::connect(node).await.ok()?;
+                [&caller, &node].iter().for_each(|socket| _ = socket.set_nodelay(true));
+                let ((mut asked, mut answering), (mut answered, mut asking)) = (caller.split(), node.split());
+                let pass_on = async {
+                    tokio::io::copy(&mut (&mut asked).take(GREETING_BYTES as u64), &mut asking).await.ok()?;
+                    while let Some(frame) = read_frame(&mut asked).await {
+                        asking.write_all(if is_lost(&frame) { &[] } else { &frame }).await.ok()?;
+                    }
+                    Some(())
+                };
+                tokio::select! {
+                    ended = pass_on => ended,
+                    _ = tokio::io::copy(&mut answered, &mut answering) => None,
+                }
+            });
+        }
+    });
 }
 
 pub fn is_call(piece: &[u8], name: &str) -> bool {

@@ -125,7 +125,7 @@ async fn readers_that_take_nothing_hold_little_memory_and_keep_nobody_out() {
     let (label, content) = file(PART_BYTES_MAX);
     holder.put(&holder.address, label, content.clone()).await.unwrap();
     let read = Read { id: label.id, offset: 0, transfer: 0 };
-    let message = postcard::to_stdvec(&(Read::NAME, Some(holder.address.name), read)).unwrap();
+    let message = postcard::to_stdvec(&(0u8, 2u64, Read::NAME, Some(holder.address.name), read)).unwrap();
     let (mut readers, mut unread_bytes) = (Vec::new(), 0);
     for _ in 0..12 {
         let (socket, mut greeting) = (tokio::net::TcpSocket::new_v4().unwrap(), [0; 9]);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Label};
-use tessera_peer::{Addressee, Call, Room};
+use tessera_peer::{Addressee, Call, PeerError, Room};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::stored::{PART_BYTES_MAX, Part, label_of};
@@ -20,6 +20,8 @@ use super::{FileError, FileStore, Files};
 const CALL_TIME_MAX: Duration = Duration::from_secs(30);
 /// The last part has the whole file checked and synced, beside the files of up to eight other senders.
 const INSTALLED_BYTES_PER_SECOND_MIN: u64 = 1_000_000;
+/// A write that waits its turn on a node that gives signs of life may take so many times as long.
+const QUEUED_FACTOR_MAX: u32 = 10;
 /// For reading a whole file of many gigabytes.
 const VERIFY_TIME_MAX: Duration = Duration::from_secs(300);
 /// The parts that need no room. A node writes to few others at once, but all may read from it.
@@ -56,6 +58,7 @@ pub(super) struct Read {
 
 impl Call for Read {
     const NAME: &'static str = "files.read";
+    const HAS_BULK_REPLY: bool = true;
     type Reply = Result<Part, FileError>;
 }
 
@@ -206,7 +209,8 @@ impl Files {
             return self.on_disk(move |store| write.carry_out(store)).await;
         }
         let limit = CALL_TIME_MAX + Duration::from_secs(installed_bytes / INSTALLED_BYTES_PER_SECOND_MIN);
-        self.network.call(node, &write, limit).await?
+        let written = self.network.call_patiently(node, &write, CALL_TIME_MAX);
+        tokio::time::timeout(QUEUED_FACTOR_MAX * limit, written).await.unwrap_or(Err(PeerError::TimedOut))?
     }
 }
 

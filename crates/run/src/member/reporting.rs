@@ -12,11 +12,12 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;
 
 use super::Member;
-use crate::call_coordinator;
 use crate::calls::{Costs, Failed, Fault, Saved, SavedRound};
 
-const CALL_TIME_MAX: Duration = Duration::from_secs(3);
-const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// A coordinator that is busy is waited for, as long as it gives signs of life.
+const SILENCE_MAX: Duration = Duration::from_secs(8);
+/// The first pause before another try, and the longest. Each is twice the one before.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 
 /// By round. The first may have a checkpoint, and then has the costs of all rounds up to it.
 type Reports = BTreeMap<u32, (Saved, Costs)>;
@@ -83,11 +84,21 @@ impl Member {
     pub(super) async fn ask<T>(&self, call: &impl Call<Reply = Option<T>>) -> T {
         loop {
             let term = self.node.consensus.local().runs.term();
+            let keep_calling = async {
+                let mut pause = PAUSES.0;
+                loop {
+                    if let Some(leader) = self.node.consensus.leader_addressee()
+                        && let Ok(Some(reply)) =
+                            self.node.network.call_patiently(&leader, call, SILENCE_MAX).await
+                    {
+                        return reply;
+                    }
+                    sleep(pause).await;
+                    pause = PAUSES.1.min(2 * pause);
+                }
+            };
             tokio::select! {
-                reply = call_coordinator(&self.node, call, CALL_TIME_MAX) => match reply {
-                    Some(reply) => return reply,
-                    None => sleep(CALL_AGAIN_AFTER).await,
-                },
+                reply = keep_calling => return reply,
                 () = self.term_after(term) => {}
             }
         }
