@@ -1793,7 +1793,7 @@ components:
         phases:
           type: array
           items: { type: object, required: [phase, seconds], properties: { phase: { type: string }, seconds: { type: number } } }
-        peak_memory_bytes: { type: integer, description: Of any one process. }
+        peak_memory_bytes: { type: integer, description: "Of any one process, in any attempt." }
         closure_bytes: { type: integer, description: One copy of the closure's segments. }
         written_bytes: { type: integer, description: One copy of those that its last attempt wrote. }
         unfinished_purge: { type: boolean, description: "Present once the run has ended, for as long as the status says the same." }

@@ -272,3 +272,16 @@ fn portions_are_halved_by_each_attempt_that_saves_none_until_one_saves_many() {
     };
     assert_eq!([0, 0, 0, 0, 0, 8].map(first_portion), [16, 8, 4, 2, 2, 16]);
 }
+
+#[test]
+fn a_report_has_the_peak_of_memory_of_all_attempts() {
+    let mut catalog = cluster(4, &[]);
+    for (round, peak_memory_bytes) in (0..).zip([5, 3_000, 55]) {
+        start(&mut catalog, &[]);
+        let attempt = catalog.attempt(Live).unwrap().id;
+        let checkpoint = Checkpoint { round, peak_memory_bytes, ..Checkpoint::default() };
+        catalog.apply(&RunCommand::Checkpoint { term: 0, attempt, checkpoint }.into()).unwrap();
+        catalog.apply(&RunCommand::EndAttempt { term: 0, attempt, reason: "a crash".into() }.into()).unwrap();
+    }
+    assert_eq!(Vec::from_iter(catalog.runs.reports().values().map(|it| it.peak_memory_bytes)), [3_000]);
+}

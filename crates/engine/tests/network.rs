@@ -78,11 +78,18 @@ fn delayed_connection(delay: Duration) -> (TcpStream, TcpStream) {
 
 /// The closure of one chunk for each process. The link between the first two processes is slow by `delay`.
 fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> StoredClosure {
-    let mut sockets: [BTreeMap<_, _>; PROCESSES] = Default::default();
-    for (a, b) in [(0, 1), (0, 2), (1, 2)] {
-        let ends = if (a, b) == (0, 1) { delayed_connection(delay) } else { connection() };
-        sockets[a].insert((Hop::Column, b), ends.0);
-        sockets[b].insert((Hop::Column, a), ends.1);
+    close_in(Grid::one_column(PROCESSES), chunks, delay, 64 << 10)
+}
+
+/// The first three processes own all partitions.
+fn close_in(grid: Grid, chunks: &[Chunk], delay: Duration, wave_bytes: usize) -> StoredClosure {
+    let mut sockets = Vec::from_iter(chunks.iter().map(|_| BTreeMap::new()));
+    for a in 0..chunks.len() {
+        for (hop, b) in grid.neighbours(a).filter(|(_, b)| a < *b) {
+            let ends = if (a, b) == (0, 1) { delayed_connection(delay) } else { connection() };
+            sockets[a].insert((hop, b), ends.0);
+            sockets[b].insert((hop, a), ends.1);
+        }
     }
     let execution = &Execution {
         earlier_rules: None,
@@ -91,15 +98,13 @@ fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> StoredClosure {
         first_round: 0,
         workers: WORKERS,
         owners: (0..PARTITIONS).collect(),
-        tuning: Tuning { wave_bytes: 64 << 10, shared_links_max: 100, ..Tuning::default() },
+        tuning: Tuning { wave_bytes, shared_links_max: 100, ..Tuning::default() },
     };
     let closure = Mutex::new(StoredClosure::empty(PARTITIONS));
     thread::scope(|scope| {
         for (process, (sockets, chunk)) in sockets.into_iter().zip(chunks).enumerate() {
             let host = Process { input: Mutex::new(Some(chunk.clone())), closure: &closure };
-            scope.spawn(move || {
-                run(execution, &host, Peers { process, grid: Grid::one_column(PROCESSES), sockets }).unwrap()
-            });
+            scope.spawn(move || run(execution, &host, Peers { process, grid, sockets }).unwrap());
         }
     });
     closure.into_inner().unwrap()
@@ -115,6 +120,30 @@ fn processes_reach_the_same_closure_over_tcp() {
         turtle([schema.to_owned()]),
     ];
     assert_exact(&close(&chunks, Duration::ZERO), &chunks, "three processes");
+}
+
+/// Among so many, the buffers of the links are smaller than the longest terms, and the waves let few messages wait in memory.
+#[test]
+fn many_processes_send_long_terms_to_a_few() {
+    const MANY: u64 = 12;
+    let noise = |seed: u64, words: u64| {
+        String::from_iter((0..words).map(|n| {
+            format!(
+                "{:016x}",
+                xxhash_rust::const_xxh32::xxh32(&n.to_le_bytes(), seed as u32) as u64 * 0x9E37_79B9
+            )
+        }))
+    };
+    let chunk = |process: u64| {
+        let row = |n: u64| {
+            format!(":n{n} :text \"{}\" .\n", noise(process << 16 | n, if n == 0 { 100_000 } else { 100 }))
+        };
+        turtle((0..300).map(row).chain([":text rdfs:domain :Page .".to_owned()]))
+    };
+    let chunks = Vec::from_iter((0..MANY).map(chunk));
+    for grid in [Grid::one_column, Grid::square].map(|grid| grid(MANY as usize)) {
+        assert_exact(&close_in(grid, &chunks, Duration::ZERO, 4 << 10), &chunks, &format!("{grid:?}"));
+    }
 }
 
 /// Each round derives exactly one triple. Whenever that one is on the slow link, every worker is idle and

@@ -296,6 +296,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
             }
         })),
         changes: report.changes.as_ref().and_then(|json| serde_json::from_str(json).ok()),
+        peak_memory_bytes: details.peak_memory_bytes.max(report.peak_memory_bytes),
         ..details
     }
 }

@@ -34,6 +34,9 @@ pub struct Checkpoint {
     pub rounds: Vec<Round>,
     /// What each rule derived in those rounds, duplicates included, and how much of it was new.
     pub by_rule: Vec<(String, RuleCounts)>,
+    /// The most memory that any process of the attempt has reported so far.
+    #[serde(default)]
+    pub peak_memory_bytes: u64,
 }
 
 /// New bytes: the first `keep` of the old ones, then `tail`.

@@ -43,6 +43,9 @@ pub struct Report {
     /// If it is a purge, the numbers of the first requests that have asked for it.
     #[serde(default)]
     pub requests: Vec<u64>,
+    /// The most memory of any one process, in any attempt up to its last checkpoint.
+    #[serde(default)]
+    pub peak_memory_bytes: u64,
 }
 
 /// How a run stands.
@@ -136,6 +139,7 @@ impl Report {
     }
 
     pub(crate) fn add_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.peak_memory_bytes = self.peak_memory_bytes.max(checkpoint.peak_memory_bytes);
         for (rule, more) in &checkpoint.by_rule {
             let sums = self.by_rule.entry(rule.clone()).or_default();
             sums.derived += more.derived;

@@ -7,24 +7,28 @@
 use std::{
     io::{self, Read, Write},
     net::Shutdown,
+    sync::Arc,
 };
 
 use timely::communication::{allocator::zero_copy::stream::Stream, networking::MessageHeader};
+
+use super::flow::Sluice;
 
 /// The number that timely gives to the channel of the first [transport](super::transport) of a worker. Routers have only one for each link.
 pub(super) const PACKETS: usize = 4;
 /// More is worth a write of its own.
 const HELD_BYTES_MAX: usize = 16 << 10;
 
-/// A stream to which timely writes whole messages.
+/// A stream to which timely writes whole messages. All that passes is counted in its hop's sluice.
 pub(crate) struct Corked<S> {
     stream: S,
     held: Vec<u8>,
+    sluice: Arc<Sluice>,
 }
 
 impl<S> Corked<S> {
-    pub fn new(stream: S) -> Self {
-        Self { stream, held: Vec::new() }
+    pub fn new(stream: S, sluice: Arc<Sluice>) -> Self {
+        Self { stream, held: Vec::new(), sluice }
     }
 }
 
@@ -45,6 +49,7 @@ impl<S: Write> Write for Corked<S> {
             self.held.clear();
             self.stream.write_all(apart)?;
         }
+        self.sluice.note_written(messages.len());
         Ok(messages.len())
     }
 
@@ -56,13 +61,14 @@ impl<S: Write> Write for Corked<S> {
 
 impl<S: Read> Read for Corked<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.stream.read(buffer)
+        self.sluice.await_room();
+        self.stream.read(buffer).inspect(|bytes| self.sluice.note_read(*bytes))
     }
 }
 
 impl<S: Stream> Stream for Corked<S> {
     fn try_clone(&self) -> io::Result<Self> {
-        self.stream.try_clone().map(Self::new)
+        self.stream.try_clone().map(|stream| Self::new(stream, self.sluice.clone()))
     }
 
     fn set_nonblocking(&self, nonblocking: bool) -> io::Result<()> {
@@ -76,7 +82,7 @@ impl<S: Stream> Stream for Corked<S> {
 
 #[test]
 fn only_small_packets_wait_and_nothing_overtakes_them() {
-    let (mut corked, mut all) = (Corked::new(Vec::new()), Vec::new());
+    let (mut corked, mut all) = (Corked::new(Vec::new(), Arc::default()), Vec::new());
     // (the channel, the length, whether all is then on its way). The last is how timely ends a stream.
     for (channel, length, is_sent) in [
         (PACKETS, 100, false),

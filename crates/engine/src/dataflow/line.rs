@@ -1,9 +1,10 @@
 //! The part of a worker's end of the dataflow that outlasts an execution.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use super::{
     abandon::{ABANDON_CHECK, unwind_if},
+    flow::Flow,
     router,
     tally::Tally,
     transport::{END, Packet, Transport},
@@ -18,6 +19,7 @@ pub(crate) struct Line {
     pub(super) timely: timely::worker::Worker,
     pub(super) outward: Transport,
     pub(super) inward: Option<Transport>,
+    pub(super) flow: Arc<Flow>,
     /// The next exchange, and what has arrived of it.
     pub(super) number: u64,
     pub(super) tally: Tally,
@@ -26,7 +28,13 @@ pub(crate) struct Line {
 impl Line {
     /// For one of the `workers` of `process`. `timely` connects it to the others there, and to the router if there are
     /// several `processes`.
-    pub fn new(mut timely: timely::worker::Worker, process: usize, processes: usize, workers: usize) -> Self {
+    pub fn new(
+        mut timely: timely::worker::Worker,
+        process: usize,
+        processes: usize,
+        workers: usize,
+        flow: Arc<Flow>,
+    ) -> Self {
         let (outward, inward) = if processes == 1 {
             (Transport::new(&mut timely, 0..workers, 0..workers), None)
         } else {
@@ -34,7 +42,7 @@ impl Line {
             (outward, Some(inward))
         };
         let (index, workers) = (process * workers + timely.index(), processes * workers);
-        Self { index, workers, timely, outward, inward, number: 0, tally: Tally::default() }
+        Self { index, workers, timely, outward, inward, flow, number: 0, tally: Tally::default() }
     }
 
     /// Whether an execution has used it.

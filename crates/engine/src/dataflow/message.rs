@@ -1,10 +1,16 @@
 //! What workers send each other. A payload is moved as it is within a process, and encoded to leave it.
 
-use std::{any::Any, cell::RefCell, marker::PhantomData};
+use std::{
+    any::Any,
+    cell::RefCell,
+    marker::PhantomData,
+    sync::{Arc, Mutex},
+};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tessera_store::{Entry, Id};
+use tessera_store::{Blocks, Entry, Id};
 
+use super::flow::locked;
 use crate::algorithms::consolidate;
 
 /// A worker, by its number among those of all processes, or `None` for all of them.
@@ -196,6 +202,13 @@ pub(super) enum MessageBody {
     /// With its size. It never leaves the process.
     #[serde(skip)]
     Plain(Box<dyn AnyPayload>, usize),
+    /// Encoded, and in a file until its worker takes it.
+    #[serde(skip)]
+    Parked {
+        file: Arc<Mutex<Blocks>>,
+        block: usize,
+        bytes: usize,
+    },
 }
 
 impl Clone for MessageBody {
@@ -203,6 +216,9 @@ impl Clone for MessageBody {
         match self {
             Self::Encoded(bytes) => Self::Encoded(bytes.clone()),
             Self::Plain(payload, _) => payload.copy(),
+            Self::Parked { file, block, bytes } => {
+                Self::Parked { file: file.clone(), block: *block, bytes: *bytes }
+            }
         }
     }
 }
@@ -216,7 +232,7 @@ impl MessageBody {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Encoded(bytes) => bytes.len(),
-            Self::Plain(_, bytes) => *bytes,
+            Self::Plain(_, bytes) | Self::Parked { bytes, .. } => *bytes,
         }
     }
 
@@ -224,12 +240,13 @@ impl MessageBody {
         match self {
             Self::Encoded(bytes) => bytes,
             Self::Plain(mut payload, _) => payload.encode(),
+            Self::Parked { file, block, .. } => locked(&file).get(block).into_owned(),
         }
     }
 
     pub fn open<T: Payload>(self) -> T {
         match self {
-            Self::Encoded(bytes) => T::decode(&bytes),
+            Self::Encoded(_) | Self::Parked { .. } => T::decode(&self.into_encoded()),
             Self::Plain(payload, _) => {
                 *(payload as Box<dyn Any>).downcast().expect("a channel carries one type of payload")
             }

@@ -8,16 +8,18 @@
 //! [`router`] carries it. A message then waits in an [`Inbox`] until it is opened.
 //!
 //! Timely has no back-pressure, so messages leave in waves, each with its own timestamp, and a worker waits
-//! when it is more waves ahead of the slowest than its budget allows.
+//! when it is more waves ahead of the slowest than its budget allows. The [`flow`] bounds what one worker is sent.
 
 mod abandon;
 mod cork;
+mod flow;
 mod grid;
 mod inbox;
 mod line;
 mod message;
 mod operators;
 mod outbox;
+mod parcels;
 mod pile;
 mod port;
 mod riders;
@@ -31,7 +33,7 @@ use std::{
     mem,
     panic::Location,
     rc::Rc,
-    sync::atomic::AtomicBool,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -50,10 +52,12 @@ use self::{
 pub(crate) use self::{
     abandon::{Abandoned, unwind_if},
     cork::Corked,
+    flow::Flow,
     inbox::{Arrivals, Delivery},
     line::Line,
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
+    parcels::{buffer_bytes, links_bytes},
     pile::Pile,
     port::{Any, Port, Sum},
     riders::Rider,
@@ -69,6 +73,8 @@ const WAVE_BITS: u32 = 28;
 const OUTBOUND_BYTES: usize = 1 << 20;
 /// It is more if there are many of them, since the network charges for each packet.
 const OUTBOUND_BYTES_PER_PROCESS: usize = 32 << 10;
+/// Nothing wakes a worker when the sockets have taken more.
+const CONGESTION_CHECK: Duration = Duration::from_millis(2);
 
 /// What the exchanges have cost since this was last taken.
 #[derive(Debug, Default)]
@@ -88,6 +94,7 @@ pub(crate) struct Exchange<'a> {
     outward: Transport,
     /// From the router. A process that is alone has none, and its workers send straight to each other.
     inward: Option<Transport>,
+    flow: Arc<Flow>,
     number: u64,
     /// The next wave, by recipient.
     wave: Vec<Vec<Message>>,
@@ -110,7 +117,7 @@ pub(crate) struct Exchange<'a> {
 impl<'a> Exchange<'a> {
     /// Uses a worker's `line` for an execution.
     pub fn new(line: Line, execution: &'a Execution, abandoned: &'a AtomicBool) -> Self {
-        let Line { index, workers, timely, outward, inward, number, tally } = line;
+        let Line { index, workers, timely, outward, inward, flow, number, tally } = line;
         let budget = execution.budget();
         Self {
             execution,
@@ -120,6 +127,7 @@ impl<'a> Exchange<'a> {
             timely,
             outward,
             inward,
+            flow,
             number,
             wave: (0..workers).map(|_| Vec::new()).collect(),
             wave_for_all: Vec::new(),
@@ -191,8 +199,8 @@ impl<'a> Exchange<'a> {
 
     /// Gives the line back, for the next execution.
     pub fn into_line(self) -> Line {
-        let Self { index, wave, timely, outward, inward, number, open: [(_, tally), _], .. } = self;
-        Line { index, workers: wave.len(), timely, outward, inward, number, tally }
+        let Self { index, wave, timely, outward, inward, flow, number, open: [(_, tally), _], .. } = self;
+        Line { index, workers: wave.len(), timely, outward, inward, flow, number, tally }
     }
 
     fn enqueue<T: Payload>(&mut self, to: Recipient, channel: Channel<T>, address: Address, mut payload: T) {
@@ -216,6 +224,9 @@ impl<'a> Exchange<'a> {
             assert_eq!(next >> WAVE_BITS, self.number, "too many waves in one exchange");
             self.ship(None, next);
             self.wait_for(next.saturating_sub(self.budget.waves_ahead));
+            while self.flow.is_congested() {
+                self.take_in(CONGESTION_CHECK);
+            }
         } else if self.outbound_bytes >= OUTBOUND_BYTES.max(OUTBOUND_BYTES_PER_PROCESS * processes) {
             self.ship(None, self.outward.time());
         }
@@ -242,21 +253,23 @@ impl<'a> Exchange<'a> {
     /// Takes in what arrives until nothing before `time` can.
     fn wait_for(&mut self, time: u64) {
         let mut patience = Duration::ZERO;
-        loop {
-            let started = Instant::now();
-            self.timely.step_or_park(Some(patience));
-            self.traffic.waited += started.elapsed();
-            let (arrived, frontier) = self.inward.as_mut().unwrap_or(&mut self.outward).receive();
-            self.receive(arrived);
-            unwind_if(self.abandoned);
-            if frontier >= time {
-                return;
-            }
+        while self.take_in(patience) < time {
             patience = ABANDON_CHECK;
         }
     }
 
-    fn receive(&mut self, Packet { envelopes, closings }: Packet) {
+    /// Takes in what has arrived, or arrives within that time. Returns the time before which nothing more can.
+    fn take_in(&mut self, patience: Duration) -> u64 {
+        let started = Instant::now();
+        self.timely.step_or_park(Some(patience));
+        self.traffic.waited += started.elapsed();
+        let (arrived, frontier) = self.inward.as_mut().unwrap_or(&mut self.outward).receive();
+        self.receive(arrived);
+        unwind_if(self.abandoned);
+        frontier
+    }
+
+    fn receive(&mut self, Packet { envelopes, closings, .. }: Packet) {
         let ahead = |exchange: u64| {
             exchange.checked_sub(self.number).expect("nothing arrives behind the frontier") as usize
         };
@@ -276,7 +289,13 @@ impl<'a> Exchange<'a> {
                     messages.retain(|message| !is_lost(message));
                 }
             }
-            messages.into_iter().for_each(|message| inbox.insert(from, message, &mut self.buffer));
+            for message in messages {
+                inbox.insert(
+                    from,
+                    Message { body: self.flow.take(message.body), ..message },
+                    &mut self.buffer,
+                );
+            }
         }
     }
 }

@@ -20,9 +20,11 @@ use timely::worker::Worker;
 use super::{
     abandon::{ABANDON_CHECK, unwind_if},
     cork,
+    flow::Flow,
     grid::{Grid, Hop},
     message::Recipient,
-    transport::{END, Packet, Transport},
+    parcels::buffer_bytes,
+    transport::{END, Links, Packet, Transport},
 };
 
 /// A packet is held until the frontier moves, so that its receivers wake once and not for each sender. One of more bytes
@@ -67,13 +69,16 @@ pub(crate) fn route(
     remote: Vec<(Hop, Worker)>,
     (grid, process): (Grid, usize),
     workers: usize,
+    flow: &Flow,
     abandoned: &AtomicBool,
 ) {
     let (mut outward, inward) = local_transports(&mut local);
-    let mut inward = Relay::new(inward);
+    let (mut inward, mut keeper) = (Relay::new(inward), flow.keeper());
     let join = |(hop, mut timely): (Hop, Worker)| {
         let members = grid.members(hop, process);
-        let relay = Relay::new(Transport::new(&mut timely, 0..members.len(), 0..members.len()));
+        let (position, sluice) = (timely.index(), flow.sluice(hop).clone());
+        let links = Links { position, buffer_bytes: buffer_bytes(grid.processes), sluice };
+        let relay = Relay::new(Transport::new(&mut timely, 0..members.len(), 0..members.len()).over(links));
         assert_eq!(
             relay.transport.channel,
             cork::PACKETS,
@@ -94,14 +99,17 @@ pub(crate) fn route(
                 let process_of = |to: Recipient| to.map(|worker| worker / workers);
                 relay.send(|to| grid.next(*hop, members, process_of(to)), frontier);
             }
+            keeper.look(*hop);
             timely.step();
             (packet, frontier) = relay.transport.receive();
         }
+        keeper.hand_over(&mut packet, |to| among(workers, to).len());
         if inward.hold(packet, frontier) {
             inward.send(|to| among(workers, to), frontier);
         }
         unwind_if(abandoned);
     }
+    drop(keeper);
     drop(ManuallyDrop::into_inner(hops));
 }
 

@@ -5,7 +5,7 @@
 //! the envelopes inside the dataflow, each receiver would have to tell all others that it has consumed them,
 //! which is a second trip over the network. The tally would notice if the order did not hold.
 
-use std::{collections::BTreeMap, iter, ops::Range};
+use std::{collections::BTreeMap, iter, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use timely::{
@@ -19,7 +19,9 @@ use timely::{
 };
 
 use super::{
+    flow::Sluice,
     message::{Message, Recipient},
+    parcels::{self, Shred, Shreds},
     tally::Closing,
 };
 
@@ -41,6 +43,8 @@ pub(crate) struct Packet {
     pub(super) envelopes: Vec<Envelope>,
     /// For all workers, by exchange.
     pub(super) closings: BTreeMap<u64, Closing>,
+    /// Only on a link, and then it has nothing else.
+    pub(super) shred: Option<Shred>,
 }
 
 impl Packet {
@@ -71,6 +75,15 @@ pub(super) struct Transport {
     probe: ProbeHandle<u64>,
     /// Timely's number for the channel.
     pub channel: usize,
+    links: Option<Links>,
+    shreds: Shreds,
+}
+
+/// The receivers are other processes, but for the one at this end's own `position`.
+pub(super) struct Links {
+    pub position: usize,
+    pub buffer_bytes: usize,
+    pub sluice: Arc<Sluice>,
 }
 
 impl Transport {
@@ -84,7 +97,19 @@ impl Transport {
         // Until it has first run, the probe knows of no frontier at all.
         worker.step();
         let clock = senders.contains(&worker.index()).then_some(clock);
-        Self { receivers: everyone.drain(receivers).collect(), arrivals, clock, probe, channel }
+        Self {
+            receivers: everyone.drain(receivers).collect(),
+            arrivals,
+            clock,
+            probe,
+            channel,
+            links: None,
+            shreds: Shreds::default(),
+        }
+    }
+
+    pub fn over(self, links: Links) -> Self {
+        Self { links: Some(links), ..self }
     }
 
     /// The time at which this end sends.
@@ -101,11 +126,18 @@ impl Transport {
             shares.iter_mut().zip(copies).for_each(|(share, copy)| share.envelopes.push(copy));
         }
         shares[route(None)].iter_mut().for_each(|share| share.closings.clone_from(&packet.closings));
-        for (receiver, share) in self.receivers.iter_mut().zip(shares) {
-            if !share.envelopes.is_empty() || !share.closings.is_empty() {
-                receiver.send(share.into());
-                receiver.done();
+        for (position, (receiver, share)) in self.receivers.iter_mut().zip(shares).enumerate() {
+            if share.envelopes.is_empty() && share.closings.is_empty() {
+                continue;
             }
+            match self.links.as_ref().filter(|links| links.position != position) {
+                Some(links) => parcels::split(share, links.position, links.buffer_bytes, |part, bytes| {
+                    links.sluice.note_queued(bytes);
+                    receiver.send(part);
+                }),
+                None => receiver.send(share.into()),
+            }
+            receiver.done();
         }
         self.clock.as_mut().expect("only a sender sends, and not after the end").advance_to(next);
         self.clock.take_if(|_| next == END);
@@ -115,7 +147,8 @@ impl Transport {
     pub fn receive(&mut self) -> (Packet, u64) {
         let frontier = self.probe.with_frontier(|frontier| frontier.first().copied().unwrap_or(END));
         let mut packet = Packet::default();
-        iter::from_fn(|| self.arrivals.recv()).for_each(|arrival| packet.add(arrival.payload));
+        let arrivals = iter::from_fn(|| self.arrivals.recv()).filter_map(|it| self.shreds.open(it.payload));
+        arrivals.for_each(|arrival| packet.add(arrival));
         (packet, frontier)
     }
 }

@@ -17,6 +17,7 @@ pub use self::{
     statistics::{Phases, RuleStatistics, Statistics},
     tuning::Tuning,
 };
+use crate::dataflow::links_bytes;
 
 /// A request to extend a closure until nothing is new. It is the same in every process, except for the memory in its
 /// `tuning`.
@@ -114,7 +115,8 @@ impl Execution {
         let wanted_bytes = self.tuning.wave_bytes * self.owners.len().div_ceil(PARTITIONS_PER_WAVE);
         let wave_bytes = wanted_bytes.min((share / 32).max(1 << 20) as usize);
         let working_bytes = WORKING_BYTES.max((WORKING_WAVES * wave_bytes) as u64);
-        let for_data = share.saturating_sub(working_bytes).max(share / 4);
+        let links_bytes = links_bytes(self.owning_workers().div_ceil(self.workers)) / self.workers;
+        let for_data = share.saturating_sub(working_bytes + links_bytes as u64).max(share / 4);
         let (inbox_bytes, segment_bytes) = ((for_data / 3) as usize, for_data / 3);
         let waves_ahead = (inbox_bytes / 4 / wave_bytes).clamp(3, 16) as u64;
         // Messages get a third of the memory, segments another, and sorting the last. A growing vector may take twice its

@@ -30,7 +30,7 @@ use xxhash_rust::const_xxh32::xxh32;
 
 use super::{Shared, Worker};
 use crate::{
-    dataflow::{Abandoned, Corked, Exchange, Grid, Line, Neighbour, Sum, route},
+    dataflow::{Abandoned, Corked, Exchange, Flow, Grid, Line, Neighbour, Sum, buffer_bytes, route},
     execution::{Error, Execution, Host},
 };
 
@@ -108,8 +108,8 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
     mut next: impl FnMut() -> Option<A>,
 ) -> Result<(), Error> {
     let Peers { process, grid, mut sockets } = peers;
-    let processes = grid.processes;
-    let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks().refill, None);
+    let (processes, flow) = (grid.processes, &Arc::new(Flow::new()));
+    let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks(processes).refill, None);
     // The workers and the router share one timely computation, and the routers of each row or column another.
     // A process that is alone needs no router.
     let mut local = allocators(workers + usize::from(processes > 1));
@@ -117,11 +117,17 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
     let (mut remote, mut connections) = (Vec::new(), Vec::new());
     for hop in grid.hops() {
         let members = grid.members(hop, process);
-        let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)).map(Corked::new));
+        let corked = |socket| Corked::new(socket, flow.sluice(hop).clone());
+        let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)).map(corked));
         let position = members.binary_search(&process).expect("a process is in its own row and column");
-        let (builders, guard) =
-            initialize_networking_from_sockets(allocators(1), sockets.collect(), position, 1, hooks())
-                .map_err(|error| Error::Stopped(error.to_string()))?;
+        let (builders, guard) = initialize_networking_from_sockets(
+            allocators(1),
+            sockets.collect(),
+            position,
+            1,
+            hooks(processes),
+        )
+        .map_err(|error| Error::Stopped(error.to_string()))?;
         remote.extend(builders.into_iter().map(|builder| (hop, builder)));
         connections.push(guard);
     }
@@ -132,7 +138,7 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
                 let local = timely_worker(Allocator::Process(router.build()));
                 let remote =
                     remote.into_iter().map(|(hop, it)| (hop, timely_worker(Allocator::Tcp(it.build()))));
-                route(local, remote.collect(), (grid, process), workers, abandoned);
+                route(local, remote.collect(), (grid, process), workers, flow, abandoned);
                 Ok(())
             })
         }));
@@ -142,11 +148,12 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
             queues.push(queue);
             threads.push(spawn(scope, "worker", abandoned, move || {
                 let timely = timely_worker(Allocator::Process(builder.build()));
-                work(Line::new(timely, process, processes, workers), turns, abandoned)
+                work(Line::new(timely, process, processes, workers, flow.clone()), turns, abandoned)
             }));
         }
         while let Some(assignment) = next() {
             check(assignment.execution(), workers, processes);
+            flow.serve(assignment.execution());
             let (turn, (done, finished)) = (Arc::new((assignment, Shared::default())), mpsc::channel());
             queues.iter().for_each(|queue| drop(queue.send((turn.clone(), done.clone()))));
             drop(done);
@@ -232,8 +239,10 @@ fn close(mut connections: Vec<CommsGuard>) -> Result<(), Error> {
     Ok(())
 }
 
-fn hooks() -> Hooks {
+/// Timely asks for buffers of 1 MiB, and makes do with smaller ones as long as each message fits.
+fn hooks(processes: usize) -> Hooks {
     let mut hooks = Hooks::default();
+    hooks.refill.logic = Arc::new(move |_| Box::new(vec![0; buffer_bytes(processes)]));
     hooks.refill.limit = Some(1);
     hooks
 }
