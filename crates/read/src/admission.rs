@@ -120,6 +120,11 @@ impl Admission {
         acquire(&self.owner_permits[weight as usize]).await
     }
 
+    /// The same, if nobody would have to wait.
+    pub fn free_owner_permit(&self, weight: Weight) -> Option<Permit> {
+        self.owner_permits[weight as usize].clone().try_acquire_owned().ok()
+    }
+
     pub async fn task(&self, sender: SenderId) -> Option<Place> {
         self.tasks.enter(sender, TASK_QUEUE_TIME_MAX).await
     }

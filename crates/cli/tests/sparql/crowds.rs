@@ -86,3 +86,14 @@ fn an_update_that_reads_is_saved_at_its_first_try_amid_a_stream_of_other_writes(
     cluster.tessera(&["run"]);
     assert_eq!(retried(|| send(&cluster, "query", "", "SELECT ?n { <e:s> <e:was> ?n }")).text, "n\r\n1\r\n");
 }
+
+/// Two at a time, as heavy queries go, most of them would not get a place.
+#[test]
+fn look_ups_that_only_wait_do_not_become_heavy() {
+    let environment = [("TESSERA_WORKERS", "2"), ("TESSERA_FAILPOINTS", "owner-before-answer=sleep:4000")];
+    let cluster = node_with("<e:s> <e:p> 1", &environment);
+    together(10, |_| {
+        let answer = send(&cluster, "query", "timeout=60", "SELECT ?o { <e:s> <e:p> ?o }");
+        assert_eq!(answer.text, "o\r\n1\r\n");
+    });
+}

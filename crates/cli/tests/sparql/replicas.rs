@@ -100,3 +100,18 @@ fn a_query_waits_for_stalled_owners_no_longer_than_its_timeout() {
         answer.text.contains("took more than 1s") && cluster.log(0).contains("failpoint owner-before-answer")
     });
 }
+
+/// The owners are held up for longer than a read lets all copies fail.
+#[test]
+fn a_heavy_read_waits_for_owners_that_are_busy() {
+    let mut cluster = Cluster::start(BINARY, 2);
+    publish(&cluster, "numbers", &numbers());
+    (0..2).for_each(|node| cluster.kill(node));
+    (0..2).for_each(|node| {
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", "owner-before-answer=sleep:36000@1")])
+    });
+    cluster.wait_ready();
+    let export = cluster.get(0, "/versions/1/triples?form=canonical");
+    assert_eq!((export.status, export.text.lines().count() as u64), (200, SUBJECTS));
+    assert!(cluster.log(0).contains("failpoint owner-before-answer"));
+}

@@ -26,7 +26,8 @@ use crate::versions::VersionReader;
 
 /// A query whose client reads nothing for this long lends its permit to others.
 const STALL_TIME_WITH_PERMIT_MAX: Duration = Duration::from_secs(1);
-/// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy machine.
+/// A query is heavy once it passes any of these. Elapsed time alone would blame it for a busy cluster, so that counts only
+/// for one that has asked the owners for more than planning does, or waits for a service.
 const LOOK_UP_CPU_TIME_MAX: Duration = Duration::from_millis(50);
 const LOOK_UP_WORK_MAX: usize = 500_000;
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
@@ -44,6 +45,7 @@ pub(crate) struct Supervisor<'a> {
     /// Whether that was killed while the query waited to become heavy.
     was_evicted: Cell<bool>,
     cpu_time: Cell<Duration>,
+    has_called_service: Cell<bool>,
     heavy: Cell<bool>,
     /// Among the look-ups or the heavy queries; none while it waits.
     permit: Cell<Option<Place>>,
@@ -83,6 +85,7 @@ impl<'a> Supervisor<'a> {
             sandbox: RefCell::new(sandbox),
             was_evicted: Cell::new(false),
             cpu_time: Cell::default(),
+            has_called_service: Cell::new(false),
             heavy,
             permit: Cell::new(permit),
         })
@@ -150,6 +153,7 @@ impl<'a> Supervisor<'a> {
             }
             Ok(match call {
                 SandboxCall::Service(call) => {
+                    self.has_called_service.set(true);
                     SandboxReply::Service(self.queries.services.answer(call, &mut open, || self.proceed())?)
                 }
                 other => other.answer(&self.reader.closure, &self.dispatch, &mut take)?,
@@ -193,15 +197,19 @@ impl<'a> Supervisor<'a> {
     }
 
     fn has_become_heavy(&self) -> bool {
-        self.dispatch.elapsed() > LOOK_UP_TIME_MAX
+        (self.dispatch.elapsed() > LOOK_UP_TIME_MAX
+            && (self.has_asked_much() || self.has_called_service.get()))
             || self.reader.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX
             || self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX
     }
 
     /// More than planning does.
     fn has_cost_much(&self) -> bool {
-        self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX / 5
-            || self.reader.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX / 20
+        self.cpu_time.get() >= LOOK_UP_CPU_TIME_MAX / 5 || self.has_asked_much()
+    }
+
+    fn has_asked_much(&self) -> bool {
+        self.reader.replicas.work.load(Relaxed) > LOOK_UP_WORK_MAX / 20
     }
 
     async fn promote(&self) -> Result<(), Error> {

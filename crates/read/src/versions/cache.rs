@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::counts::KnownCounts;
+use super::pace::Pace;
 use crate::admission::Admission;
 
 /// Opens the published versions on one node.
@@ -31,6 +32,7 @@ pub struct Versions {
     pub(super) avoided: Mutex<HashMap<NodeId, Instant>>,
     /// For each node, a token of which every call to it holds a clone.
     pub(super) pending_calls: Mutex<HashMap<NodeId, Arc<()>>>,
+    pub(super) pace: Pace,
     pub(super) counts: KnownCounts,
     pub(crate) sealed_bases: crate::ages::SealedBases,
     /// What updates did, until the catalog is told.
@@ -51,6 +53,7 @@ impl Versions {
             segments,
             avoided,
             pending_calls,
+            pace: Pace::default(),
             counts: KnownCounts::default(),
             sealed_bases: Mutex::default(),
             unnoted_effects: watch::Sender::default(),

@@ -1,10 +1,12 @@
 //! Reads a version through the nodes that hold its partitions, and answers for the partitions that are here.
 
+mod ask;
 mod cache;
 mod counts;
 mod holds;
 mod names;
 mod owner;
+mod pace;
 mod reader;
 mod replicas;
 mod room;
@@ -37,7 +39,7 @@ pub(crate) fn start(node: &Arc<Node>) -> Arc<Versions> {
     let versions = Arc::new(Versions::new(node));
     let owner = versions.clone();
     let encode = |replies| postcard::to_stdvec(&replies).expect("replies are plain data").into();
-    node.network.handle(move |ask| replicas::answer(owner.clone(), ask, encode));
+    node.network.handle(move |asked| ask::answer(owner.clone(), asked, encode));
     node.spawn("opening segments", owner::open_published(versions.clone()));
     room::start(node);
     node.spawn("noting effects", versions.clone().keep_noting_effects());

@@ -3,8 +3,8 @@
 //! A node that fails is passed over at once. If one is slow, the request is hedged to another copy, and
 //! the first reply counts.
 //! Either is avoided for a while, so few reads pay for finding out. Of the others, the copy that owes this node the
-//! fewest replies is asked, which takes work off a machine that is merely slower. Only if no copy of a partition
-//! answers for some time does the read fail.
+//! fewest replies is asked, which takes work off a machine that is merely slower. A look-up fails if no copy of a partition
+//! answers for some time. A heavier read waits its turn, and fails only if every copy keeps failing.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -12,33 +12,32 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, NodeId, Slot};
 use tessera_consensus::addressee;
-use tessera_failpoints::{failpoint, is_armed};
-use tessera_node::priority::spawn_in_background;
-use tessera_peer::{Addressee, Call};
+use tessera_failpoints::is_armed;
 use tessera_query::{Error, Reply, Request, Shards};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::ask::{Ask, Replies, Unanswered, call};
 use super::cache::{CachedVersion, Routes, Versions};
 use super::counts::KnownCounts;
-use super::owner::{answer_at_once, answer_one, catch_up};
+use super::owner::answer_at_once;
 use super::reader::in_words;
 use crate::admission::{Weight, heavy_permits};
 
 struct Timeouts {
     /// After this, a second copy is asked as well.
     slow: Duration,
-    /// After this, the read fails.
+    /// After this, the read fails. For a heavy one it begins only when there is no copy left to ask.
     limit: Duration,
+    /// For each [`call`].
+    call: Duration,
 }
 
 impl Timeouts {
@@ -50,7 +49,9 @@ impl Timeouts {
             Weight::Heavy | Weight::Task => (1000, 30),
             Weight::Audit => (10_000, 120),
         };
-        Self { slow: Duration::from_millis(slow_ms), limit: Duration::from_secs(limit_s) }
+        let limit = Duration::from_secs(limit_s);
+        let call = if weight >= Weight::Heavy { limit / 3 } else { limit };
+        Self { slow: Duration::from_millis(slow_ms), limit, call }
     }
 }
 
@@ -66,22 +67,6 @@ const YIELD_FOR: Duration = Duration::from_secs(2);
 
 /// What any request costs, in the units of [`Reply::work`].
 const REQUEST_WORK: usize = 100;
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Ask {
-    version: u64,
-    weight: Weight,
-    requests: Vec<Arc<(usize, Request)>>,
-}
-
-impl Call for Ask {
-    const NAME: &'static str = "read.ask";
-    /// [`Replies`], encoded by the thread that made them: a large one would hold up the tasks that serve look-ups.
-    type Reply = Result<Bytes, String>;
-}
-
-/// One for each request.
-type Replies = Vec<Result<Reply, String>>;
 
 /// The copies of a version, as one read asks them.
 pub(crate) struct Replicas {
@@ -196,6 +181,7 @@ impl Replicas {
         if are_long {
             timeouts.slow = timeouts.slow.max(LONG_IS_SLOW_AFTER);
         }
+        timeouts.slow = timeouts.slow.max(self.versions.pace.slow());
         let (catalog, counts) = (self.versions.node.consensus.local(), &self.versions.counts);
         let unsent = move |request| {
             let key = KnownCounts::key(&catalog, &self.version, &request, self.yields_to_runs.load(Relaxed));
@@ -206,7 +192,7 @@ impl Replicas {
         let mut pending: Vec<PendingRequest> = requests.into_iter().map(unsent).collect();
         let (started, mut calls) = (Instant::now(), FuturesUnordered::new());
         let (mut overdue_at, mut awaited_max, mut tries) = (started + timeouts.slow, 0, 0);
-        let mut trouble = "no node that is up holds it".to_owned();
+        let (mut trouble, mut limit_begins) = (None, (weight < Weight::Heavy).then_some(started));
         while let Some(open) = pending.iter().find(|request| request.reply.is_none()) {
             let (routes, partition, version) = (self.routes()?, open.sent.0, self.version.number);
             let is_lost = || {
@@ -217,22 +203,41 @@ impl Replicas {
             };
             let is_hopeless = (!matches!(weight, Weight::Heavy | Weight::Task) && tries == LOOK_UP_TRIES_MAX)
                 || (tries > 0 && is_lost());
-            if started.elapsed() > timeouts.limit || is_hopeless {
-                return Err(Error::Unavailable(format!(
-                    "cannot read partition {partition} of {}: {trouble}",
+            let is_overdue = limit_begins.is_some_and(|it| it.elapsed() > timeouts.limit);
+            let failure = |request: &PendingRequest| {
+                let awaited = request.asked.last().filter(|_| request.awaited > 0);
+                let late =
+                    awaited.map(|server| format!("{}: no reply in time", routes.catalog.name(*server)));
+                let why = late.or(trouble.clone()).unwrap_or("no node that is up holds it".to_owned());
+                Error::Unavailable(format!(
+                    "cannot read partition {} of {}: {why}",
+                    request.sent.0,
                     in_words(version)
-                )));
+                ))
+            };
+            if is_hopeless || (is_overdue && weight < Weight::Heavy) {
+                return Err(failure(open));
             }
-            for ((server, _), positions) in self.assign(&routes, &mut pending, awaited_max) {
+            for ((server, _, is_hedge), positions) in self.assign(&routes, &mut pending, awaited_max) {
                 let requests = positions.iter().map(|&position| pending[position].sent.clone()).collect();
-                let ask = Ask { version: self.version.number, weight, requests };
+                let ask = Ask { version: self.version.number, weight, is_hedge, requests };
                 let to = addressee(&routes.catalog, server);
-                let replies = call(self.versions.clone(), to, ask, timeouts.limit);
+                let replies = call(self.versions.clone(), to, ask, timeouts.call);
                 let token = self.versions.pending_calls.lock().entry(server).or_default().clone();
+                let (versions, asked) = (self.versions.clone(), Instant::now());
                 calls.push(async move {
-                    let _until_answered = token;
-                    (server, positions, replies.await)
+                    let (_until_answered, replies) = (token, replies.await);
+                    if weight == Weight::Light && replies.is_ok() {
+                        versions.pace.note(asked.elapsed());
+                    }
+                    (server, positions, replies)
                 });
+            }
+            if let Some(stranded) = pending.iter().find(|it| it.reply.is_none() && it.awaited == 0) {
+                limit_begins.get_or_insert_with(Instant::now);
+                if is_overdue {
+                    return Err(failure(stranded));
+                }
             }
             awaited_max = 0;
             if calls.is_empty() {
@@ -243,9 +248,9 @@ impl Replicas {
             }
             tokio::select! {
                 Some((server, positions, replies)) = calls.next() => {
-                    if let Err(why) = deliver(&mut pending, &positions, replies) {
+                    if let Err(why) = deliver(&mut pending, server, &positions, replies) {
                         self.versions.avoid([server]);
-                        trouble = format!("{}: {why}", routes.catalog.name(server));
+                        trouble = Some(format!("{}: {why}", routes.catalog.name(server)));
                     }
                 }
                 () = sleep_until(overdue_at) => {
@@ -279,13 +284,13 @@ impl Replicas {
     }
 
     /// Picks one more server for each open request that awaits no more than `awaited_max` replies. Returns the requests of
-    /// each call. Long ones are dealt out to as many calls as a server has threads for, and this node is not preferred for them.
+    /// each call, and whether that is a hedge. Long ones are dealt out to as many calls as a server has threads for, and this node is not preferred for them.
     fn assign(
         &self,
         routes: &Routes,
         pending: &mut [PendingRequest],
         awaited_max: usize,
-    ) -> BTreeMap<(NodeId, usize), Vec<usize>> {
+    ) -> BTreeMap<(NodeId, usize, bool), Vec<usize>> {
         let (mut assigned, mut dealt) = (BTreeMap::<_, Vec<usize>>::new(), HashMap::<NodeId, usize>::new());
         let (me, now) = (self.versions.node.consensus.holder().map(|holder| holder.node), Instant::now());
         let avoided = self.versions.avoided.lock().clone();
@@ -311,7 +316,10 @@ impl Replicas {
                     *dealt += usize::from(is_long);
                     let threads =
                         heavy_permits(routes.catalog.members.nodes()[&server].profile.workers as usize);
-                    assigned.entry((server, *dealt % threads)).or_default().push(position);
+                    assigned
+                        .entry((server, *dealt % threads, request.awaited > 1))
+                        .or_default()
+                        .push(position);
                 }
             }
         }
@@ -345,69 +353,24 @@ impl Versions {
     }
 }
 
-async fn call(
-    versions: Arc<Versions>,
-    to: Addressee,
-    ask: Ask,
-    time_limit: Duration,
-) -> Result<Replies, String> {
-    if versions.node.network.is_own_name(to.name) {
-        return answer(versions, ask, |replies| replies).await;
-    }
-    let encoded =
-        versions.node.network.call(&to, &ask, time_limit).await.map_err(|error| error.to_string())??;
-    postcard::from_bytes(&encoded).map_err(|error| error.to_string())
-}
-
-/// Answers from the partitions on this node.
-pub(super) async fn answer<T: Send + 'static>(
-    versions: Arc<Versions>,
-    ask: Ask,
-    pack: fn(Replies) -> T,
-) -> Result<T, String> {
-    catch_up(&versions.node, ask.version).await?;
-    let weight = ask.weight;
-    if weight == Weight::Light {
-        versions.node.network.throttle.note_query();
-    }
-    let permit = versions.admission.owner_permit(weight).await;
-    let runtime = tokio::runtime::Handle::current();
-    let work = move || {
-        failpoint("owner-before-answer");
-        let catalog = versions.node.consensus.local();
-        let version = versions.get(&catalog, ask.version).ok_or("the node does not have the version")?;
-        let reply = |request: &Arc<_>| answer_one(&versions, &catalog, &version, request);
-        let mut replies: Replies =
-            ask.requests.iter().map(|it| reply(it).map_err(|error| error.to_string())).collect();
-        if replies.iter().flatten().any(Reply::awaits_sizes) {
-            // Nodes that kept their permits while they asked each other could wait for ever.
-            drop(permit);
-            let _within = runtime.enter();
-            let replicas = Replicas::new(versions.clone(), version.clone());
-            replicas.weigh(Weight::Wide);
-            let closure = version.read_through(Arc::new(replicas));
-            replies
-                .iter_mut()
-                .flatten()
-                .try_for_each(|it| closure.apply_clique_sizes(it))
-                .map_err(|it| it.to_string())?;
-        }
-        Ok(pack(replies))
-    };
-    let done =
-        if weight == Weight::Light { tokio::task::spawn_blocking(work) } else { spawn_in_background(work) };
-    done.await.map_err(|error| error.to_string())?
-}
-
 /// Files the replies of one call. Fails if any is missing.
 fn deliver(
     pending: &mut [PendingRequest],
+    server: NodeId,
     positions: &[usize],
-    replies: Result<Replies, String>,
+    replies: Result<Replies, Unanswered>,
 ) -> Result<(), String> {
     positions.iter().for_each(|&position| pending[position].awaited -= 1);
+    let replies = match replies {
+        Ok(replies) => replies,
+        Err(Unanswered::Failed(why)) => return Err(why),
+        Err(Unanswered::Busy) => {
+            positions.iter().for_each(|&position| pending[position].asked.retain(|it| *it != server));
+            return Ok(());
+        }
+    };
     let mut outcome = Ok(());
-    for (&position, reply) in positions.iter().zip(replies?) {
+    for (&position, reply) in positions.iter().zip(replies) {
         match reply {
             Ok(reply) => pending[position].reply = Some(reply),
             Err(why) => outcome = Err(why),
