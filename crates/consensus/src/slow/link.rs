@@ -2,8 +2,10 @@
 //!
 //! A late echo alone proves little. The fault may be the other node's, so only the best of several counts,
 //! each from another node. Or the link may be fast and full, so all that the machine moved meanwhile counts too.
+//! Or this node may be busy, so the time in which its urgent threads have waited for a core is taken off.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,12 +13,15 @@ use serde::{Deserialize, Serialize};
 use tessera_peer::{Addressee, PeerError};
 use tokio::time::{Instant, sleep};
 
+use super::stalls::{THIS_THREAD, time_without_a_core};
 use super::verdict::{LATE_SECONDS, LinkSpeed};
 use crate::calls::{Request, Wire, addressee};
 use crate::{Consensus, Error};
 
 const ECHO_BYTES: usize = 128 << 10;
 const ECHO_TIME_MAX: Duration = Duration::from_millis(1_500);
+/// Several threads may wait at the same time, so no more is taken off than leaves this.
+const ECHO_TIME_MIN: Duration = Duration::from_millis(5);
 const ECHOES_KEPT: usize = 4;
 /// The pause between echoes during an attempt, and at other times.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
@@ -38,15 +43,16 @@ impl Request for Echo {
 impl Consensus {
     pub(crate) async fn measure_link(self) {
         let (mut echoes, mut peers) = (VecDeque::new(), Vec::new());
+        let mut threads = Threads(Vec::new());
         loop {
             if peers.is_empty() {
-                peers = self.peers();
+                (peers, threads) = (self.peers(), Threads::named_as_this_one());
             }
             let Some(peer) = peers.pop() else {
                 sleep(PAUSES.0).await;
                 continue;
             };
-            let Some(echo) = self.echo(&peer).await else {
+            let Some(echo) = self.echo(&peer, &threads).await else {
                 sleep(PAUSES.0 / 10).await;
                 continue;
             };
@@ -82,14 +88,34 @@ impl Consensus {
     }
 
     /// `None` if it failed in a way that says nothing of speed.
-    async fn echo(&self, peer: &Addressee) -> Option<LinkSpeed> {
-        let (before, started) = (traffic_bytes(), Instant::now());
+    async fn echo(&self, peer: &Addressee, threads: &Threads) -> Option<LinkSpeed> {
+        let (waited_before, before, started) = (threads.waits(), traffic_bytes(), Instant::now());
         let answer = self.0.network.call(peer, &Wire(Echo(vec![0; ECHO_BYTES].into())), ECHO_TIME_MAX).await;
-        let (echo_seconds, after) = (started.elapsed().as_secs_f32(), traffic_bytes());
+        let (taken, after) = (started.elapsed(), traffic_bytes());
+        let waits =
+            threads.waits().into_iter().zip(waited_before).map(|(now, then)| now.saturating_sub(then));
+        let echo_seconds = taken.saturating_sub(waits.sum()).max(taken.min(ECHO_TIME_MIN)).as_secs_f32();
         let moved = [0, 1].map(|way| after[way].saturating_sub(before[way]));
         let bytes = moved[0].max(moved[1]).max(ECHO_BYTES as u64);
         matches!(answer, Ok(Ok(_)) | Err(PeerError::TimedOut))
             .then_some(LinkSpeed { echo_seconds, bytes_per_second: bytes as f32 / echo_seconds })
+    }
+}
+
+/// The folders in which the system describes some threads. None where it does not.
+struct Threads(Vec<PathBuf>);
+
+impl Threads {
+    /// The threads of a runtime all have one name.
+    fn named_as_this_one() -> Self {
+        let name = |thread: &PathBuf| std::fs::read(thread.join("comm")).ok();
+        let own = name(&THIS_THREAD.into());
+        let all = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten().map(|it| it.path());
+        Self(all.filter(|thread| name(thread) == own).collect())
+    }
+
+    fn waits(&self) -> Vec<Duration> {
+        self.0.iter().map(time_without_a_core).collect()
     }
 }
 

@@ -32,11 +32,24 @@ impl Consensus {
     }
 }
 
-/// How many this machine has sent, and sent again, where the system says.
+/// How many this machine has sent, and lost, where the system says.
 fn tcp_segments() -> Option<[u64; 2]> {
-    let table = std::fs::read_to_string("/proc/net/snmp").ok()?;
-    let mut rows = table.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
-    let columns = rows.next()?.zip(rows.next()?);
-    let count = |wanted| columns.clone().find(|(name, _)| *name == wanted)?.1.parse().ok();
-    Some([count("OutSegs")?, count("RetransSegs")?])
+    let read = |name| std::fs::read_to_string(format!("/proc/net/{name}")).unwrap_or_default();
+    sent_and_lost(&(read("snmp") + &read("netstat")))
+}
+
+/// A segment is also sent again if a busy receiver is late to confirm it. That one then reports it as a duplicate.
+fn sent_and_lost(tables: &str) -> Option<[u64; 2]> {
+    let count = |table: &str, wanted: &str| -> Option<u64> {
+        let mut rows = tables.lines().filter(|line| line.starts_with(table)).map(str::split_whitespace);
+        rows.next()?.zip(rows.next()?).find(|(name, _)| *name == wanted)?.1.parse().ok()
+    };
+    let duplicates = count("TcpExt:", "TCPDSACKRecv").unwrap_or(0);
+    Some([count("Tcp:", "OutSegs")?, count("Tcp:", "RetransSegs")?.saturating_sub(duplicates)])
+}
+
+#[test]
+fn a_segment_that_arrived_twice_was_not_lost() {
+    let tables = "Tcp: InSegs OutSegs RetransSegs\nTcp: 5 1000 30\nTcpExt: TCPLossProbes TCPDSACKRecv\nTcpExt: 29 28\n";
+    assert_eq!(sent_and_lost(tables), Some([1000, 2]));
 }

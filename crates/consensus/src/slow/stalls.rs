@@ -4,6 +4,7 @@
 //! longest, so each verdict would only make another node slow. See journal/epochs.md.
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -40,9 +41,11 @@ impl Stalls {
     }
 }
 
-/// For how long this thread has been ready and has not run, where the system says.
-fn time_without_a_core() -> Duration {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+pub(super) const THIS_THREAD: &str = "/proc/thread-self";
+
+/// For how long the `thread` with that folder has been ready and has not run, where the system says.
+pub(super) fn time_without_a_core(thread: impl AsRef<Path>) -> Duration {
+    let text = std::fs::read_to_string(thread.as_ref().join("schedstat")).unwrap_or_default();
     Duration::from_nanos(text.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
 }
 
@@ -51,10 +54,12 @@ impl Consensus {
         let alive = Arc::new(self);
         let node = Arc::downgrade(&alive);
         let watch = move || {
-            let (mut stalls, mut before) = (Stalls::default(), (Instant::now(), time_without_a_core()));
+            let (mut stalls, mut before) =
+                (Stalls::default(), (Instant::now(), time_without_a_core(THIS_THREAD)));
             for turn in 0_u64.. {
                 thread::sleep(NAP);
-                let (then, waited) = std::mem::replace(&mut before, (Instant::now(), time_without_a_core()));
+                let (then, waited) =
+                    std::mem::replace(&mut before, (Instant::now(), time_without_a_core(THIS_THREAD)));
                 let waited = before.1.saturating_sub(waited);
                 let slept = (before.0 - then).saturating_sub(waited);
                 let (is_stalling, Some(node)) = (stalls.woke(before.0, slept), node.upgrade()) else {

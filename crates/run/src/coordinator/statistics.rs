@@ -17,6 +17,32 @@ use crate::pipe::UNSAVED_ROUNDS_MAX;
 const STRAGGLER_RATIOS: [f64; 2] = [2.5, 4.0];
 /// ... and that has cost more than starting another attempt would.
 const STRAGGLER_SECONDS: f64 = 10.0;
+/// After rounds of so long in which a node has kept up, its earlier ones count for half.
+const LAG_HALF_LIFE_SECONDS: f64 = 30.0;
+
+/// By how much a node has lately been behind the typical one, in the rounds in which it was far behind.
+#[derive(Default)]
+struct Lag {
+    seconds: f64,
+    worst_seconds: f64,
+}
+
+impl Lag {
+    fn add_round(&mut self, seconds: f64, typical: f64) {
+        if seconds > STRAGGLER_RATIOS[0] * typical {
+            self.seconds += seconds - typical;
+            self.worst_seconds = self.worst_seconds.max(seconds - typical);
+        } else {
+            let kept = 0.5_f64.powf(typical / LAG_HALF_LIFE_SECONDS);
+            (self.seconds, self.worst_seconds) = (kept * self.seconds, kept * self.worst_seconds);
+        }
+    }
+
+    /// One stall is over when it is reported, and says nothing of the next round. So the worst is left out.
+    fn is_lasting(&self) -> bool {
+        self.seconds - self.worst_seconds > STRAGGLER_SECONDS
+    }
+}
 
 pub struct AttemptStatistics {
     slot: Slot,
@@ -43,6 +69,7 @@ pub struct AttemptStatistics {
     member_seconds: BTreeMap<NodeId, [f64; 2]>,
     /// How long each member has at least held up the run. Rounds are saved side by side, so one stall shows in several saves.
     delay_seconds: BTreeMap<NodeId, f64>,
+    lags: BTreeMap<NodeId, Lag>,
     phase_seconds: Vec<(&'static str, f64)>,
     written_bytes: u64,
     peak_memory_bytes: u64,
@@ -68,6 +95,7 @@ impl AttemptStatistics {
             work: BTreeMap::new(),
             member_seconds: BTreeMap::new(),
             delay_seconds: BTreeMap::new(),
+            lags: BTreeMap::new(),
             phase_seconds: Vec::new(),
             written_bytes: 0,
             peak_memory_bytes: 0,
@@ -106,11 +134,13 @@ impl AttemptStatistics {
     fn fill_in(&mut self, checkpoint: &mut Checkpoint) {
         if let Some(last) = self.last.as_ref().filter(|last| last.round == checkpoint.round) {
             (checkpoint.rounds, checkpoint.by_rule) = (last.rounds.clone(), last.by_rule.clone());
+            checkpoint.peak_memory_bytes = last.peak_memory_bytes;
             return;
         }
         for round in self.last.as_ref().map_or(self.first_round, |last| last.round + 1)..=checkpoint.round {
             self.add_round(round, checkpoint);
         }
+        checkpoint.peak_memory_bytes = self.peak_memory_bytes;
         (self.last, self.straggler) = (Some(checkpoint.clone()), self.find_straggler());
     }
 
@@ -150,8 +180,8 @@ impl AttemptStatistics {
     fn find_straggler(&self) -> Option<Straggler> {
         let slowest = |seconds: &[f64; 2]| seconds[0].max(seconds[1]);
         let typical = median(self.member_seconds.values().map(slowest));
-        let (&node, seconds) =
-            self.member_seconds.iter().max_by(|a, b| slowest(a.1).total_cmp(&slowest(b.1)))?;
+        let lagging = self.member_seconds.iter().filter(|(node, _)| self.lags[*node].is_lasting());
+        let (&node, seconds) = lagging.max_by(|a, b| slowest(a.1).total_cmp(&slowest(b.1)))?;
         let cost = self.delay_seconds[&node] - median(self.delay_seconds.values().copied());
         let [works_slowly, saves_slowly] =
             [0, 1].map(|part| seconds[part] > STRAGGLER_RATIOS[part] * typical);
@@ -203,6 +233,7 @@ impl AttemptStatistics {
         }
         let work = |costs: &Costs| median(costs.work.iter().map(|work| *work as f64));
         let typical_work = median(reports.values().map(work));
+        let mut delays = BTreeMap::new();
         for node in BTreeSet::from_iter(reports.keys().chain(saves.keys())) {
             let working = reports.get(node).map_or(0.0, |costs| {
                 // What it was given beyond the others would slow down whoever took its place.
@@ -214,8 +245,12 @@ impl AttemptStatistics {
             let saving = median(saves.get(node).into_iter().flatten().copied());
             let sums = self.member_seconds.entry(*node).or_default();
             *sums = [sums[0] + working, sums[1] + saving];
-            *self.delay_seconds.entry(*node).or_default() +=
-                working.max(saving / f64::from(UNSAVED_ROUNDS_MAX));
+            delays.insert(*node, working.max(saving / f64::from(UNSAVED_ROUNDS_MAX)));
+        }
+        let typical_delay = median(delays.values().copied());
+        for (node, delay) in delays {
+            *self.delay_seconds.entry(node).or_default() += delay;
+            self.lags.entry(node).or_default().add_round(delay, typical_delay);
         }
         let (part, is_first) = (1.0 / reports.len() as f64, self.phase_seconds.is_empty());
         for costs in reports.values() {
@@ -279,11 +314,38 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
 #[test]
 fn a_member_that_was_given_more_work_is_no_straggler() {
     let mut statistics = AttemptStatistics::new(&Catalog::default(), Slot::Live);
-    for (member, seconds) in [(0, 10), (1, 10), (2, 80)] {
+    for (round, (member, seconds)) in
+        (0..3).flat_map(|round| [(0, 10), (1, 10), (2, 80)].map(|it| (round, it)))
+    {
         let costs =
             Costs { busy_seconds: vec![seconds as f64], work: vec![seconds << 20], ..Costs::default() };
-        statistics.add(0, NodeId(member), costs);
+        statistics.add(round, NodeId(member), costs);
     }
-    statistics.fill_in(&mut Checkpoint::default());
+    statistics.fill_in(&mut Checkpoint { round: 2, ..Checkpoint::default() });
     assert!(statistics.straggler.is_none());
+}
+
+#[test]
+fn a_stall_that_is_over_makes_no_straggler() {
+    // (case, the seconds of the odd member's rounds, where the others take 1)
+    let far_apart = [&[400.0], &[1.0; 200][..], &[400.0]].concat();
+    let cases = [
+        ("once", &[1.0, 60.0][..], false),
+        ("far apart", &far_apart, false),
+        ("again", &[60.0, 1.0, 60.0], true),
+    ];
+    for (case, rounds, is_straggler) in cases {
+        let mut statistics = AttemptStatistics::new(&Catalog::default(), Slot::Live);
+        for (round, odd) in (0..).zip(rounds) {
+            for (member, seconds) in (0..).zip([1.0, 1.0, *odd]) {
+                statistics.add(
+                    round,
+                    NodeId(member),
+                    Costs { busy_seconds: vec![seconds], ..Costs::default() },
+                );
+            }
+        }
+        statistics.fill_in(&mut Checkpoint { round: rounds.len() as u32 - 1, ..Checkpoint::default() });
+        assert_eq!(statistics.straggler.is_some(), is_straggler, "{case}");
+    }
 }
