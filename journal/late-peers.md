@@ -46,7 +46,13 @@ Sixteen counts at once failed after 30 s with "no node that is up holds it": the
 - Two seconds of waiting no longer make a look-up heavy.
 
 ## Figures
-Pending.
+48 local nodes, or 8 for the counts, with limits on their CPU. Each is one run, on a machine that other work overloaded.
+
+| | now, in a debug build |
+|---|---|
+| rounds in 10 s, before and 20 s after the leader was 6 s late | 23; 15 |
+| 960 first look-ups | all answered, over 2,817 new connections. The median fell from 12 s to 1.5 s. |
+| 16 counts at once, of which one alone takes 5.8 s | all answered within 68 s |
 
 ## What it costs
 - A call passes through the connection's task, and its handler has a task of its own.

@@ -4,6 +4,6 @@
 
 **Cause.** Sums over the whole attempt took one past stall for a lasting speed.
 
-**Fix.** A straggler must have lost 10 s without its worst round, and what it has lost fades while it keeps up. So a node that is truly slow is found one round later.
+**Fix.** A straggler must have lost 5 s without its worst round, and what it has lost fades while it keeps up. So a node that is truly slow is found one round later.
 
 **Test.** `a_stall_that_is_over_makes_no_straggler`.

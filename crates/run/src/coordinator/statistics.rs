@@ -40,7 +40,7 @@ impl Lag {
 
     /// One stall is over when it is reported, and says nothing of the next round. So the worst is left out.
     fn is_lasting(&self) -> bool {
-        self.seconds - self.worst_seconds > STRAGGLER_SECONDS
+        self.seconds - self.worst_seconds > STRAGGLER_SECONDS / 2.0
     }
 }
 
