@@ -50,6 +50,8 @@ pub struct Target<'a> {
     pub again: bool,
     /// The id under which the same file was first sent. It then gets no new blank nodes.
     pub first: Option<&'a str>,
+    /// It is a release, and a 412 if it would change another head than the one with this id.
+    pub parent: Option<&'a str>,
     /// It has been saved, and it is a 412 if its rows are not in force, but for those that these batches have changed.
     pub in_force_but_for: Option<&'a [String]>,
     /// Declarations of the prefixes of the files that it was made of, as in Turtle.
@@ -78,6 +80,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             is_edit: false,
             again: false,
             first: None,
+            parent: None,
             in_force_but_for: None,
             prefixes: None,
             delivery: None,
@@ -247,6 +250,7 @@ impl Client {
             ("edit", target.is_edit.then_some("true")),
             ("again", target.again.then_some("true")),
             ("first", target.first),
+            ("parent", target.parent),
             ("in-force", followers.as_ref().map(|_| "true")),
             ("followers", followers.as_deref()),
             ("files", files.as_deref()),

@@ -20,18 +20,40 @@ impl Publication<'_> {
             }
             // On another head it would give rows that nobody has sent, so nothing overrides this.
             Some((conflict, false)) => Some(conflict),
-            None if self.force || self.if_match.is_some() => None,
-            None => self.uploads.head_conflict(catalog, self.name).await?,
+            None => {
+                self.uploads.head_conflict(catalog, self.name, self.force || self.if_match.is_some()).await?
+            }
         };
-        let Some(HeadConflict { graph, batch, is_withdrawal }) = conflict else { return Ok(false) };
+        conflict.map_or(Ok(false), |it| Err(self.refusal_for(it)))
+    }
+
+    /// The same refusal, for before the draft's base moves. On the newer head the draft could no longer be read.
+    pub(crate) async fn check_differences(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
+        match self.uploads.misplaced_difference(catalog, self.name).await? {
+            // Whether an import is still to be saved depends on the new base.
+            Some((conflict, false)) if !self.has_imports(catalog)? => Err(self.refusal_for(conflict)),
+            _ => Ok(()),
+        }
+    }
+
+    fn has_imports(&self, catalog: &Catalog) -> Result<bool, Problem> {
+        Ok(catalog
+            .draft(self.name)?
+            .contents()
+            .batches
+            .iter()
+            .any(|(id, it)| it.source.part(id) != tessera_api::Part::Own))
+    }
+
+    fn refusal_for(&self, HeadConflict { graph, batch, is_withdrawal }: HeadConflict) -> Problem {
         let batch = self.caller.shown_id(&batch);
-        Err(self.refusal(&match is_withdrawal {
+        self.refusal(&match is_withdrawal {
             true => format!("it withdraws the release {batch}, and has not seen a later one of <{graph}>. Discard the draft"),
             false => format!(
                 "the live release of <{graph}> has changed, and its batch {batch} has not seen that. \
                  Withdraw that batch from the draft, and send it again if it is still meant"
             ),
-        }))
+        })
     }
 
     /// Refuses a draft that would overwrite a live edit. `checked` is how many changes it had at the last try, and the latest version then.

@@ -87,7 +87,9 @@ impl Target {
                 let (catalog, graph) = (self.uploads.node.catalog().await?, self.graph.as_deref());
                 let sources = self.uploads.sources(&catalog, self.draft.name()).await?;
                 let of_quads = graph.filter(|it| tessera_api::source_of_quads(it).is_some());
-                limit_of(&catalog, graph, of_quads.into_iter().flat_map(|it| sources.graphs_of(it, u64::MAX)))
+                let graphs =
+                    Vec::from_iter(of_quads.into_iter().flat_map(|it| sources.graphs_of(it, u64::MAX)));
+                limit_of(&catalog, graph, graphs.iter())
             }
             false => None,
         };

@@ -230,6 +230,8 @@ impl Publication<'_> {
         self.check_records(&catalog)?;
         let catches_up = tries.catches_up || catalog.stranded_changes().is_some();
         if catches_up || catalog.draft(self.name)?.base != catalog.latest().version {
+            self.caller.check_draft(self.node, &catalog, self.name).await?;
+            Box::pin(self.check_differences(&catalog)).await?;
             match catches_up {
                 true => {
                     _ = self

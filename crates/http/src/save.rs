@@ -37,6 +37,8 @@ pub(crate) struct Options {
     erasure: bool,
     /// The id under which the same file was first sent.
     first: Option<String>,
+    /// The id of the head that a release is to follow.
+    parent: Option<String>,
     in_force: bool,
     /// Ids, with spaces between them.
     followers: String,
@@ -82,7 +84,11 @@ impl Options {
                 self.again && !replace,
                 "`again` is for `replace`. To apply any other file anew, give it a new id",
             ),
-            (replace && (self.edit || self.in_force), "`replace` excludes `edit` and `in-force`"),
+            (
+                replace && (self.edit || (self.in_force && self.source.is_none())),
+                "`replace` excludes `edit` and `in-force`",
+            ),
+            (self.parent.is_some() && !replace, "`parent` is for a release"),
             (
                 replace && self.first.is_some(),
                 "`replace` excludes `first`, since a release never takes the labels of another",
@@ -116,6 +122,10 @@ impl Options {
             resets: self.again,
             is_patch: self.source.is_some(),
             may_be_unchanged: is_alone,
+            is_parent: self.parent.clone().map(|parent| {
+                let viewer = caller.clone();
+                Arc::new(move |id: &str| viewer.shown_id(id) == parent) as _
+            }),
             knows: Some(Arc::new(move |it: &_| viewer.knows(it))),
             in_force: self.in_force.then(|| InForceTest { followers, readable: caller.readable.clone() }),
             ..Intent::default()

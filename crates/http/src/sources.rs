@@ -47,8 +47,7 @@ pub(crate) async fn list(
     let mut counts = HashMap::<String, StateCounts>::new();
     if corrections {
         let count = |it: Correction| {
-            let own =
-                BTreeSet::from_iter(it.graphs.iter().filter_map(|it| Some(sources.head(it)?.source.clone())));
+            let own = BTreeSet::from_iter(it.graphs.iter().filter_map(|it| Some(sources.head(it)?.source)));
             own.into_iter().for_each(|source| counts.entry(source).or_default().add(it.state));
             true
         };
@@ -74,9 +73,9 @@ pub(crate) async fn list(
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
             let graphs = match batch.source.released_graphs() {
-                Some(_) => BTreeSet::from_iter(sources.graphs_of(&head.source, u64::MAX).cloned())
-                    .into_iter()
-                    .collect(),
+                Some(_) => {
+                    BTreeSet::from_iter(sources.graphs_of(&head.source, u64::MAX)).into_iter().collect()
+                }
                 None => vec![head.graph.clone()],
             };
             let named = Some(&*head.source).filter(|it| *it != UNNAMED_GRAPH);
@@ -136,15 +135,15 @@ async fn older_files(
     view: &Arc<Catalog>,
     sources: &Sources,
 ) -> Result<BTreeMap<String, Vec<String>>, Problem> {
-    let resets = Vec::from_iter(sources.heads().map(|it| (&it.graph, sources.last_reset(&it.graph))));
+    let resets = Vec::from_iter(sources.heads().map(|it| (it.graph.clone(), sources.last_reset(&it.graph))));
     let first = resets.iter().map(|it| it.1).min().unwrap_or(u64::MAX);
     let (mut pages, mut found) = (uploads.node.pages(view.clone(), first), BTreeMap::<_, Vec<_>>::new());
     while let Some(page) = pages.next().await? {
         for (id, batch) in
             page.iter().filter(|(id, it)| it.withdrawn.is_none() && it.source.is_older_file(id))
         {
-            for &(graph, reset) in &resets {
-                if reset < batch.sequence && reads.batches.adds_to(batch, &[graph]).await? {
+            for (graph, reset) in &resets {
+                if *reset < batch.sequence && reads.batches.adds_to(batch, &[graph]).await? {
                     found.entry(graph.clone()).or_default().push(id.clone());
                 }
             }

@@ -239,7 +239,9 @@ impl Update<'_> {
             caller.writable.check(Some(iri))?;
             return Err(cannot_compare(iri));
         }
-        let is_ended = |iri: &str| iri != UNNAMED_GRAPH && is_read(iri) && caller.writable.has(Some(iri));
+        let is_ended = |iri: &str| {
+            (outline.ends_all || iri != UNNAMED_GRAPH) && is_read(iri) && caller.writable.has(Some(iri))
+        };
         let circumstances = &Circumstances {
             numbers_by_graph: new.numbers_by_graph,
             moves_to_new_nodes: uploads.copies_from_drafted_graph(&new),

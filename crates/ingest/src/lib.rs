@@ -167,9 +167,14 @@ pub struct Intent {
     pub knows: Option<RecordTest>,
     /// It is a release that comes as the publisher's patch of the head.
     pub is_patch: bool,
-    /// It is a repeat that is refused unless its rows are in force.
+    /// It is a release that is refused unless the id of the head passes this test.
+    pub is_parent: Option<IdTest>,
+    /// It is a repeat, or a publisher's patch, that is refused unless its rows are in force.
     pub in_force: Option<InForceTest>,
 }
+
+/// Says something of a batch's id.
+pub type IdTest = Arc<dyn Fn(&str) -> bool + Send + Sync>;
 
 /// Says something of a batch.
 pub type RecordTest = Arc<dyn Fn(&tessera_api::Source) -> bool + Send + Sync>;

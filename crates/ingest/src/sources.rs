@@ -50,10 +50,10 @@ fn follow(mut sources: Sources, before: &OrdMap<String, Arc<Batch>>, now: &Catal
             sources.remove(old.sequence, &change);
         }
         if let Some((id, new)) = new
-            && let Some(change) = change_of(id, new)
+            && let Some(mut change) = change_of(id, new)
         {
             match new.withdrawn {
-                None => sources.add(new.sequence, &change),
+                None => sources.add(new.sequence, &mut change),
                 Some(_) => sources.remove(new.sequence, &change),
             }
         }
@@ -102,12 +102,12 @@ impl Uploads {
         }
         let sources = self.sources(&self.node.consensus.local(), draft).await?;
         if let Some(later) = sources.taken_after(batch.sequence, &change) {
-            return Err(Refusal::RestedOn { batch: id.to_owned(), later: later.batch.clone() }.into());
+            return Err(Refusal::RestedOn { batch: id.to_owned(), later: later.batch }.into());
         }
-        let Some(own) = change.head() else { return Ok(()) };
-        match sources.head(&own.graph) {
+        let Some(own) = change.source() else { return Ok(()) };
+        match sources.head(own) {
             Some(head) if head.batch == id => Ok(()),
-            Some(head) => Err(Refusal::RestedOn { batch: id.to_owned(), later: head.batch.clone() }.into()),
+            Some(head) => Err(Refusal::RestedOn { batch: id.to_owned(), later: head.batch }.into()),
             None => Err(Error::Conflict(format!(
                 "only the latest release of a source can be withdrawn, and the graph of {id} has been dropped since: withdraw that update first"
             ))),
@@ -134,7 +134,7 @@ impl Uploads {
     ) -> Result<Vec<(String, Arc<Batch>)>, Error> {
         let (sources, mut batches) = (self.sources(catalog, draft).await?, Vec::new());
         let releases = sources.releases_before(graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH), sequence);
-        for id in Vec::from_iter(releases.map(|it| it.batch.clone())) {
+        for id in releases.map(|it| it.batch) {
             let found = self.node.with_batch(catalog.clone(), &id).await?;
             let batch =
                 found.batch_seen_from(draft, &id).ok_or_else(|| Error::internal("a head has no record"))?;
@@ -156,15 +156,18 @@ impl Uploads {
         let volumes = catalog.inputs.ledger().volumes.iter();
         for volume in volumes.skip_while(|it| !it.has_replacements && it.through.sequence < first_open) {
             let Some(file) = volume.labels.first().map(|it| it.id) else { continue };
+            let mut add = |(sequence, mut change): (u64, SourceChange)| {
+                known.of_sealed.add(sequence, &mut change);
+                (sequence, change)
+            };
             let changes = match before.sealed.get(&file) {
-                Some(changes) => changes.clone(),
+                Some(changes) => changes.iter().cloned().map(add).collect(),
                 None => {
                     let records = self.node.read_volume(catalog, volume).await?;
                     let live = records.batches.iter().filter(|(_, it)| it.withdrawn.is_none());
-                    live.filter_map(|(id, it)| Some((it.sequence, change_of(id, it)?))).collect()
+                    live.filter_map(|(id, it)| Some(add((it.sequence, change_of(id, it)?)))).collect()
                 }
             };
-            changes.iter().for_each(|(sequence, change)| known.of_sealed.add(*sequence, change));
             known.sealed.insert(file, changes);
         }
         known.sources = known.of_sealed.clone();

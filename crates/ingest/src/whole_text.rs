@@ -113,6 +113,15 @@ impl Uploads {
                     new.graph.as_deref().unwrap_or(UNNAMED_GRAPH)
                 )));
             };
+            if draft.is_some()
+                && !crate::sources::is_linked(
+                    &self.head_batches(&catalog, draft, new.graph.as_deref()).await?,
+                )
+            {
+                return Err(Error::Conflict(
+                    "nothing was saved: the draft's releases of that source no longer follow the live one. Send a whole release".into(),
+                ));
+            }
             if let Some(named) = head.source.released_graphs().map(|it| it.named.clone()) {
                 let mut graphs =
                     chunks.iter().flat_map(|chunk| chunk.changes().map(|it| chunk.graph_iri(it.1)));

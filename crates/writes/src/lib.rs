@@ -9,6 +9,7 @@ mod content;
 mod histories;
 mod in_force;
 mod masks;
+mod releases;
 mod removals;
 mod sources;
 mod standings;

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use tessera_api::{BatchKind, HashedMasks, Part, Source, source_of_quads};
+use tessera_api::{BatchKind, HashedMasks, Parent, Part, Source, source_of_quads};
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
 use crate::Masks;
+use crate::releases::{Graph, Placed, Release, Releases};
 
 /// The latest release of a source.
 #[derive(Debug, PartialEq, Eq)]
@@ -21,15 +22,24 @@ pub struct Head {
     pub graph: String,
     /// The IRI of its source, which is that of the graph unless it is of quads.
     pub source: String,
-    /// Whether it lacks the graph, which then has no source, but keeps its corrections.
-    is_lacking: bool,
-    /// Whether it has left the edits of that graph in force.
-    keeps_edits: bool,
+    /// That of its batch.
+    pub sequence: u64,
     /// What it knows to belong to erased people, if release 0.6 has saved it.
     pub learnt: Vec<Arc<tessera_api::Setting>>,
 }
 
 impl Head {
+    fn of((sequence, release): Placed, graph: &Graph) -> Self {
+        let learnt = if *graph.iri == release.source { release.learnt.clone() } else { Vec::new() };
+        Self {
+            batch: release.batch.clone(),
+            graph: graph.iri.to_string(),
+            source: release.source.clone(),
+            sequence,
+            learnt,
+        }
+    }
+
     /// Whether it stands for its source, and not for one of several graphs.
     pub fn is_of_source(&self) -> bool {
         self.graph == self.source
@@ -44,8 +54,9 @@ impl Head {
 /// What one batch does to the sources.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SourceChange {
-    /// For the hash of each graph, its new head, or else that it is taken from its source.
-    graphs: Vec<(u64, Option<Arc<Head>>)>,
+    release: Option<Arc<Release>>,
+    /// The hashes of the graphs that it takes from their sources.
+    ended: Vec<u64>,
     /// Whether all named graphs are taken from their sources.
     ends_named: bool,
     /// Whether rows end those graphs, so that its later rows are edits that hold.
@@ -55,64 +66,47 @@ pub struct SourceChange {
 }
 
 impl SourceChange {
-    /// The head that it makes, if it is a release.
-    pub fn head(&self) -> Option<Arc<Head>> {
-        self.graphs.iter().find_map(|(_, head)| head.clone())
+    /// The IRI of its source, if it is a release.
+    pub fn source(&self) -> Option<&str> {
+        self.release.as_ref().map(|it| &*it.source)
     }
 
     /// That of the batch `id`, which was sent with so many `triples`, unless it leaves the sources alone.
     pub fn of(id: &str, record: &Source, triples: u64) -> Option<Self> {
-        let graph = record.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
-        let only = |head| vec![(graph_hash(graph), head)];
-        let (graphs, ends_named) = match record.kind {
+        let mut change = Self { masks: record.traces.masks.as_slice().into(), ..Self::default() };
+        match record.kind {
             BatchKind::Replace if record.is_replacing_file(id) && record.part(id) != Part::Dropped => {
-                let head = |iri: &str, is_lacking| {
-                    let learnt = if iri == graph { record.traces.learnt.clone() } else { Vec::new() };
-                    let (batch, source, keeps_edits) =
-                        (id.to_owned(), graph.to_owned(), record.keeps_edits());
-                    (
-                        graph_hash(iri),
-                        Some(
-                            Head { batch, graph: iri.to_owned(), source, is_lacking, keeps_edits, learnt }
-                                .into(),
-                        ),
-                    )
-                };
-                let mut heads = vec![head(graph, false)];
-                for graphs in record.released_graphs().iter() {
-                    heads.extend(graphs.named.iter().map(|it| head(it, false)));
-                    heads.extend(graphs.emptied.iter().map(|it| head(it, true)));
-                }
-                (heads, false)
+                change.release = Some(Release::of(id, record).into());
             }
-            BatchKind::Replace if triples == 0 => (only(None), false),
+            BatchKind::Replace if triples == 0 => {
+                change.ended.push(graph_hash(record.graph.as_deref().unwrap_or(UNNAMED_GRAPH)));
+            }
             BatchKind::Patch => {
                 let (graphs, named) = record.traces.ended_graphs();
-                (graphs.iter().map(|&graph| (graph, None)).collect(), named)
+                (change.ended, change.ends_named) = (graphs.to_vec(), named);
+                change.has_later_edits = record.traces.emptied.is_some() && !graphs.is_empty();
             }
             // A replacement among these is an edit that makes the graph equal its content.
-            _ => (Vec::new(), false),
-        };
-        let is_any = !graphs.is_empty() || ends_named || !record.traces.masks.is_empty();
-        is_any.then(|| Self {
-            has_later_edits: record.traces.emptied.is_some() && !graphs.is_empty(),
-            graphs,
-            ends_named,
-            masks: record.traces.masks.as_slice().into(),
-        })
+            _ => {}
+        }
+        Some(change).filter(|it| *it != Self::default())
     }
 
     /// Whether it gives the graph with this IRI a head, or takes it from its source.
     pub fn reaches(&self, graph: &str) -> bool {
-        (self.ends_named && graph != UNNAMED_GRAPH) || self.graphs.iter().any(|it| it.0 == graph_hash(graph))
+        let hash = graph_hash(graph);
+        (self.ends_named && graph != UNNAMED_GRAPH)
+            || self.ended.contains(&hash)
+            || self.release.as_ref().is_some_and(|it| it.graph(hash).is_some())
     }
 }
 
 /// The sources after some batches, which may be added and removed in any order. A clone costs nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sources {
-    /// By the hash of the graph and the sequence of the batch.
-    changes: OrdMap<(u64, u64), Option<Arc<Head>>>,
+    releases: Releases,
+    /// The hash of a graph, and the sequence of a batch that takes it from its source.
+    ends: OrdSet<(u64, u64)>,
     /// The sequences of the batches that take all named graphs from their sources.
     ends_of_named: OrdSet<u64>,
     /// The sequences of the batches whose own edits outlive their ending of a graph.
@@ -122,9 +116,10 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// Takes in the batch with this `sequence`.
-    pub fn add(&mut self, sequence: u64, change: &SourceChange) {
-        self.changes.extend(change.graphs.iter().map(|(graph, head)| ((*graph, sequence), head.clone())));
+    /// Takes in the batch with this `sequence`. Its `change` then shares memory with the earlier ones.
+    pub fn add(&mut self, sequence: u64, change: &mut SourceChange) {
+        change.release = change.release.as_ref().map(|it| self.releases.add(sequence, it));
+        self.ends.extend(change.ended.iter().map(|graph| (*graph, sequence)));
         self.ends_of_named.extend(change.ends_named.then_some(sequence));
         self.with_later_edits.extend(change.has_later_edits.then_some(sequence));
         self.masks.extend((!change.masks.is_empty()).then(|| (sequence, change.masks.clone())));
@@ -132,36 +127,44 @@ impl Sources {
 
     /// Leaves that batch out again.
     pub fn remove(&mut self, sequence: u64, change: &SourceChange) {
-        change.graphs.iter().for_each(|(graph, _)| drop(self.changes.remove(&(*graph, sequence))));
+        change.release.iter().for_each(|it| self.releases.remove(sequence, it));
+        change.ended.iter().for_each(|graph| _ = self.ends.remove(&(*graph, sequence)));
         self.ends_of_named.remove(&sequence);
         self.with_later_edits.remove(&sequence);
         self.masks.remove(&sequence);
     }
 
+    /// The last release to have the `graph` with this hash `before` a sequence, unless the graph has been taken from its source since.
+    fn holder(&self, graph: u64, before: u64) -> Option<(Placed<'_>, &Graph)> {
+        let placed @ (since, release) = self.releases.last_with(graph, before)?;
+        let graph = release.graph(graph)?;
+        let is_ended = self.ends.range((graph.hash, since)..(graph.hash, before)).next().is_some()
+            || (&*graph.iri != UNNAMED_GRAPH && self.ends_of_named.range(since..before).next().is_some());
+        (!is_ended).then_some((placed, graph))
+    }
+
     /// The head of the source that owns the graph with this IRI.
-    pub fn head(&self, graph: &str) -> Option<&Head> {
+    pub fn head(&self, graph: &str) -> Option<Head> {
         self.head_before(graph, u64::MAX)
     }
 
     /// The same just before the batch with this `sequence`.
-    pub fn head_before(&self, graph: &str, sequence: u64) -> Option<&Head> {
+    pub fn head_before(&self, graph: &str, sequence: u64) -> Option<Head> {
         self.head_by_hash(graph_hash(graph), sequence).filter(|head| head.graph == graph)
     }
 
     /// The same for the graph with this `hash`.
-    pub fn head_by_hash(&self, hash: u64, sequence: u64) -> Option<&Head> {
-        let (&(_, since), head) = self.changes.range((hash, 0)..(hash, sequence)).next_back()?;
-        let is_ended = |head: &Head| {
-            head.graph != UNNAMED_GRAPH && self.ends_of_named.range(since..sequence).next().is_some()
-        };
-        head.as_deref().filter(|head| !head.is_lacking && !is_ended(head))
+    pub fn head_by_hash(&self, hash: u64, sequence: u64) -> Option<Head> {
+        self.holder(hash, sequence)
+            .filter(|it| !it.1.is_lacking)
+            .map(|(release, graph)| Head::of(release, graph))
     }
 
     /// That head, and then the releases before it, back to when the graph became a source's.
-    pub fn releases_before<'a>(&'a self, graph: &'a str, sequence: u64) -> impl Iterator<Item = &'a Head> {
-        let hash = graph_hash(graph);
-        let earlier = self.changes.range((hash, 0)..(hash, sequence)).rev().map(|(&(_, it), _)| it);
-        std::iter::once(sequence).chain(earlier).map_while(move |sequence| self.head_before(graph, sequence))
+    pub fn releases_before<'a>(&'a self, graph: &'a str, sequence: u64) -> impl Iterator<Item = Head> {
+        std::iter::successors(self.head_before(graph, sequence), |later| {
+            self.head_before(graph, later.sequence)
+        })
     }
 
     /// The sequence through which the edits of the graph with this IRI have been ended, or 0. The later edits are its corrections.
@@ -170,17 +173,16 @@ impl Sources {
     }
 
     fn last_reset_of(&self, graph: u64) -> u64 {
-        let mut changes = self.changes.range((graph, 0)..=(graph, u64::MAX));
-        let own = changes.rfind(|(_, head)| head.as_ref().is_none_or(|it| !it.keeps_edits));
+        let ended = self.ends.range((graph, 0)..=(graph, u64::MAX)).next_back();
+        let ended =
+            ended.map(|&(_, sequence)| sequence - u64::from(self.with_later_edits.contains(&sequence)));
         let of_all = self.ends_of_named.get_max().filter(|_| graph != graph_hash(UNNAMED_GRAPH));
-        let own =
-            own.map(|(&(_, sequence), _)| sequence - u64::from(self.with_later_edits.contains(&sequence)));
-        own.max(of_all.copied()).unwrap_or(0)
+        ended.max(self.releases.last_reset(graph)).max(of_all.copied()).unwrap_or(0)
     }
 
-    /// The hashes of the graphs that have ever had a release, with repeats.
+    /// The hashes of the graphs that have ever had a release.
     pub fn released_graphs(&self) -> impl Iterator<Item = u64> {
-        self.changes.iter().filter(|(_, head)| head.is_some()).map(|((graph, _), _)| *graph)
+        self.releases.graphs()
     }
 
     /// Whether a mask of the batch with this `sequence`, in the `graph` with this hash, holds for the next release.
@@ -190,41 +192,34 @@ impl Sources {
 
     /// Whether the edits of the `graph` with this hash are corrections: a source owns it, or its head only lacks it.
     pub fn has_corrections(&self, graph: u64) -> bool {
-        let last =
-            self.changes.range((graph, 0)..=(graph, u64::MAX)).next_back().and_then(|it| it.1.as_ref());
-        self.owns(graph) || last.is_some_and(|it| it.is_lacking)
+        self.holder(graph, u64::MAX).is_some()
+    }
+
+    /// The IRI of that source.
+    pub fn corrected_source(&self, graph: u64) -> Option<&str> {
+        self.holder(graph, u64::MAX).map(|((_, release), _)| &*release.source)
     }
 
     /// The IRIs that an update must end to take all the graphs that it `reaches` from their sources, even those that are empty.
     /// A source of quads that would be left without any is among them.
     pub fn to_end(&self, reaches: impl Fn(&str) -> bool) -> Vec<String> {
-        let held =
-            Vec::from_iter(self.last_of_each().filter(|it| self.has_corrections(graph_hash(&it.graph))));
-        let is_graph = |it: &Head| source_of_quads(&it.graph).is_none();
-        let staying = BTreeSet::from_iter(
-            held.iter().filter(|it| is_graph(it) && !reaches(&it.graph)).map(|it| &it.source),
-        );
-        let ended =
-            held.iter().filter(|it| reaches(&it.graph) && (is_graph(it) || !staying.contains(&it.source)));
-        ended.map(|it| it.graph.clone()).collect()
-    }
-
-    /// For each graph whose last change is a release, what that has made its head. It looks at no earlier release.
-    fn last_of_each(&self) -> impl Iterator<Item = &Head> {
-        let last_before = |graph| self.changes.range(..(graph, 0)).next_back();
-        std::iter::successors(last_before(u64::MAX), move |it| last_before(it.0.0))
-            .filter_map(|it| it.1.as_deref())
+        let held = self.releases.graphs().filter_map(|it| self.holder(it, u64::MAX));
+        let (sources, graphs): (Vec<_>, Vec<_>) = held
+            .map(|((_, release), graph)| (&*release.source, &*graph.iri))
+            .partition(|it| source_of_quads(it.1).is_some());
+        let staying = BTreeSet::from_iter(graphs.iter().filter(|it| !reaches(it.1)).map(|it| it.0));
+        let all = graphs.iter().chain(sources.iter().filter(|it| !staying.contains(it.0)));
+        all.filter(|it| reaches(it.1)).map(|it| it.1.to_owned()).collect()
     }
 
     /// Whether the `graph` with this hash has ever had a release that is not withdrawn.
     pub fn was_released(&self, graph: u64) -> bool {
-        self.changes.range((graph, 0)..=(graph, u64::MAX)).any(|it| it.1.is_some())
+        self.releases.sources_with(graph).next().is_some()
     }
 
     /// Whether the `graph` with this hash is a source's.
     pub fn owns(&self, graph: u64) -> bool {
-        let last = self.changes.range((graph, 0)..=(graph, u64::MAX)).next_back();
-        last.is_some_and(|(_, head)| head.as_ref().is_some_and(|it| self.head(&it.graph).is_some()))
+        self.holder(graph, u64::MAX).is_some_and(|it| !it.1.is_lacking)
     }
 
     /// What the next release must lose as it comes in, in the graphs whose hashes are `wanted`. Other masks are still rows.
@@ -244,28 +239,44 @@ impl Sources {
     }
 
     /// The IRIs of the graphs that the `source` of quads with this IRI owns, just before the batch with this `sequence`.
-    pub fn graphs_of<'a>(&'a self, source: &'a str, sequence: u64) -> impl Iterator<Item = &'a String> {
+    pub fn graphs_of<'a>(&'a self, source: &'a str, sequence: u64) -> impl Iterator<Item = String> {
         self.heads_before(sequence)
             .filter(move |it| it.source == source && !it.is_of_source())
-            .map(|it| &it.graph)
+            .map(|it| it.graph)
     }
 
-    /// A graph that the head of that `source` names, and that has been taken from it before this `sequence`. No difference can follow that head.
-    pub fn taken_from(&self, source: &str, sequence: u64) -> Option<&String> {
-        let (batch, all) = (&self.head_before(source, sequence)?.batch, self.changes.values().flatten());
-        let mut named = all.filter(|it| it.batch == *batch && !it.is_lacking).map(|it| &it.graph);
-        named.find(|graph| self.head_before(graph, sequence).is_none_or(|it| it.batch != *batch))
+    /// A graph that the head of that `source` names, and that has been taken from it before this `sequence`, or one that it owns by an
+    /// earlier release. No difference can follow that head.
+    pub fn taken_from(&self, source: &str, sequence: u64) -> Option<String> {
+        let ((at, head), _) = self.holder(graph_hash(source), sequence)?;
+        let mut named = head.graphs.iter().filter(|it| !it.is_lacking);
+        let taken = named.find(|it| self.holder(it.hash, sequence).is_none_or(|(its, _)| its.0 != at));
+        let older = || self.heads_before(sequence).find(|it| it.source == source && it.sequence != at);
+        taken.map(|it| it.iri.to_string()).or_else(|| Some(older()?.graph))
     }
 
-    /// A release that has kept the edits of a graph which the `change` at this `sequence` had left without a source. It counts on that for
-    /// the graph to have no other source's rows.
-    pub fn taken_after(&self, sequence: u64, change: &SourceChange) -> Option<&Head> {
-        let ended =
-            change.graphs.iter().filter(|it| it.1.as_ref().is_none_or(|it| it.is_lacking)).map(|it| it.0);
-        let next = |graph| self.changes.range((graph, sequence + 1)..=(graph, u64::MAX)).next()?.1.as_deref();
-        let all =
+    /// A later release that counts on the `change` at this `sequence` for having left a graph without a source: one that has kept the
+    /// graph's edits, or any that would not take away the rows which a source of quads gets back.
+    pub fn taken_after(&self, sequence: u64, change: &SourceChange) -> Option<Head> {
+        let lacking =
+            change.release.iter().flat_map(|it| &*it.graphs).filter(|it| it.is_lacking).map(|it| it.hash);
+        let named =
             self.released_graphs().filter(|graph| change.ends_named && *graph != graph_hash(UNNAMED_GRAPH));
-        ended.chain(all).filter_map(next).find(|it| it.keeps_edits && !it.is_of_source())
+        change.ended.iter().copied().chain(lacking).chain(named).find_map(|graph| {
+            let later = |graph| self.releases.last_with(graph, u64::MAX).filter(|it| it.0 > sequence);
+            let owner = self
+                .head_by_hash(graph, sequence)
+                .filter(|it| change.release.is_none() && source_of_quads(&it.source).is_some());
+            let found = match owner {
+                Some(owner) => later(graph).or_else(|| later(graph_hash(&owner.source))),
+                None => {
+                    let all = std::iter::successors(later(graph), |it| self.releases.last_with(graph, it.0));
+                    let next = all.take_while(|it| it.0 > sequence).last();
+                    next.filter(|(_, it)| it.keeps_edits && source_of_quads(&it.source).is_some())
+                }
+            }?;
+            Some(Head::of(found, found.1.graph(graph).or(found.1.graph(graph_hash(&found.1.source)))?))
+        })
     }
 
     /// A graph for which a `release` of quads is not right in the place of this `sequence`, since that graph's source has changed.
@@ -273,12 +284,21 @@ impl Sources {
         let (graphs, source) = (release.released_graphs()?, release.graph.as_deref()?);
         let is_foreign =
             |graph: &&String| self.head_before(graph, sequence).is_some_and(|it| it.source != source);
-        let is_forgotten = |graph: &&String| !graphs.named.contains(graph) && !graphs.emptied.contains(graph);
-        let found = release
-            .graphs_of_quads()
-            .find(is_foreign)
-            .or_else(|| self.graphs_of(source, sequence).find(is_forgotten));
-        found.or_else(|| release.difference().and_then(|_| self.taken_from(source, sequence))).cloned()
+        let is_forgotten = |graph: &String| !graphs.named.contains(graph) && !graphs.emptied.contains(graph);
+        let found = release.graphs_of_quads().find(is_foreign).cloned();
+        let found = found.or_else(|| self.graphs_of(source, sequence).find(is_forgotten));
+        found.or_else(|| release.difference().and_then(|_| self.taken_from(source, sequence)))
+    }
+
+    /// Whether a `release` follows its parent in the place of this `sequence`. Of a whole one that release 0.6 has saved, that is not known.
+    pub fn follows_parent(&self, release: &Source, sequence: u64) -> bool {
+        let head = self.head_before(release.graph.as_deref().unwrap_or(UNNAMED_GRAPH), sequence);
+        let parent = release.difference().map(|it| Some(&*it.base)).or(release
+            .traces
+            .parent
+            .as_deref()
+            .map(Parent::id));
+        parent.is_none_or(|it| it == head.as_ref().map(|it| &*it.batch))
     }
 
     /// What the releases of the `graph` with this hash remember of structures. The flag says whether its edits have been ended since.
@@ -304,27 +324,21 @@ impl Sources {
         last.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
 
-    /// The heads that have learnt anything. It looks at no earlier release.
-    pub fn heads_that_learnt(&self) -> Vec<&Head> {
-        let (mut heads, mut end) = (Vec::new(), u64::MAX);
-        while let Some((&(graph, _), last)) = self.changes.range(..(end, 0)).next_back() {
-            heads
-                .extend(last.as_ref().filter(|it| !it.learnt.is_empty()).and_then(|it| self.head(&it.graph)));
-            end = graph;
-        }
-        heads.sort_by_key(|it| &it.batch);
+    /// The heads that have learnt anything.
+    pub fn heads_that_learnt(&self) -> Vec<Head> {
+        let mut heads = Vec::from_iter(self.heads().filter(|it| !it.learnt.is_empty()));
+        heads.sort_by(|one, other| one.batch.cmp(&other.batch));
         heads
     }
 
     /// The heads of all sources, in no useful order.
-    pub fn heads(&self) -> impl Iterator<Item = &Head> {
+    pub fn heads(&self) -> impl Iterator<Item = Head> {
         self.heads_before(u64::MAX)
     }
 
     /// The same just before the batch with this `sequence`.
-    pub fn heads_before(&self, sequence: u64) -> impl Iterator<Item = &Head> {
-        let releases = self.changes.values().filter_map(Option::as_deref);
-        releases.filter(move |it| self.head_before(&it.graph, sequence) == Some(it))
+    pub fn heads_before(&self, sequence: u64) -> impl Iterator<Item = Head> {
+        self.releases.graphs().filter_map(move |it| self.head_by_hash(it, sequence))
     }
 }
 
@@ -362,12 +376,16 @@ fn a_graph_is_a_sources_from_a_release_until_it_is_dropped() {
         (&["one", "drop named", "two"], Some("two")),
     ] {
         let mut sources = Sources::default();
-        batches.iter().enumerate().rev().for_each(|(at, id)| sources.add(at as u64 + 1, &change(id)));
+        batches.iter().enumerate().rev().for_each(|(at, id)| sources.add(at as u64 + 1, &mut change(id)));
         let before = sources.clone();
-        sources.add(9, &change("withdrawn"));
-        assert_eq!(sources.head_before("x:g", 9).map(|it| &*it.batch), head, "{batches:?}");
+        sources.add(9, &mut change("withdrawn"));
+        assert_eq!(sources.head_before("x:g", 9).map(|it| it.batch).as_deref(), head, "{batches:?}");
         sources.remove(9, &change("withdrawn"));
         assert_eq!(sources, before);
-        assert_eq!(sources.heads().find(|it| it.graph == "x:g").map(|it| &*it.batch), head, "{batches:?}");
+        assert_eq!(
+            sources.heads().find(|it| it.graph == "x:g").map(|it| it.batch).as_deref(),
+            head,
+            "{batches:?}"
+        );
     }
 }

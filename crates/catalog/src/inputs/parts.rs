@@ -27,6 +27,9 @@ pub struct Parts {
     pub at_ms: u64,
     /// Rises whenever one comes.
     pub arrivals: u64,
+    /// The last sequence on record when the first one came. Release 0.6 did not note it.
+    #[serde(default)]
+    pub began_after: Option<u64>,
 }
 
 /// What can happen to the [`Parts`] of a release.
@@ -78,7 +81,7 @@ impl Catalog {
     }
 
     pub(crate) fn change_parts(&mut self, id: &str, change: &PartsChange) -> Result<(), Refusal> {
-        let all = &mut self.inputs.parts;
+        let (began_after, all) = (Some(self.inputs.last_sequence), &mut self.inputs.parts);
         match change {
             &PartsChange::Arrive { ref release, number, list, at_ms } => {
                 let mut parts = match all.get(id) {
@@ -88,7 +91,7 @@ impl Catalog {
                     }
                     _ => {
                         let (lists, failed) = Default::default();
-                        Parts { release: release.clone(), lists, failed, at_ms, arrivals: 0 }
+                        Parts { release: release.clone(), lists, failed, at_ms, arrivals: 0, began_after }
                     }
                 };
                 parts.lists.insert(number, list);

@@ -407,7 +407,10 @@ fn what_the_job_has_written_to_the_graph_of_an_import_stays() {
     site.ok("ingest --edit --graph x:units", &site.file("more.ttl", ":more :is :here ."));
     site.ok("ingest --graph x:units", patch.to_str().unwrap());
     nights("more");
-    site.update("", "DROP GRAPH :units; INSERT DATA { GRAPH :units { :put :is :here } }");
+    site.update(
+        "",
+        "DELETE WHERE { GRAPH :units { ?s ?p ?o } }; INSERT DATA { GRAPH :units { :put :is :here } }",
+    );
     nights("put");
     for update in
         ["COPY :units TO :work", "INSERT DATA { GRAPH :work { :moved :is :here } }", "MOVE :work TO :units"]

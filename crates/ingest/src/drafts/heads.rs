@@ -27,7 +27,7 @@ pub struct HeadConflict {
 fn sources_with(mut sources: Sources, changed: &[Record], count: impl Fn(&Batch) -> bool) -> Sources {
     for (id, batch) in changed {
         match change_of(id, batch) {
-            Some(change) if count(batch) => sources.add(batch.sequence, &change),
+            Some(mut change) if count(batch) => sources.add(batch.sequence, &mut change),
             Some(change) => sources.remove(batch.sequence, &change),
             None => {}
         }
@@ -70,16 +70,17 @@ impl Uploads {
             if let Some(graph) = sources.misfit(&batch.source, view.batch(id)?.sequence) {
                 return Ok(Some((HeadConflict { graph, batch: id.clone(), is_withdrawal: false }, false)));
             }
-            let Some(difference) = batch.source.difference() else { continue };
-            let graph = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
-            let before = sources.head_before(graph, view.batch(id)?.sequence).map(|it| &it.batch);
-            if before != Some(&difference.base) {
+            let (graph, sequence) =
+                (batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH), view.batch(id)?.sequence);
+            if batch.is_difference() && !sources.follows_parent(&batch.source, sequence) {
+                let before = sources.head_before(graph, sequence).map(|it| it.batch);
                 let patterns = GraphPatterns(
                     batch.source.graphs_of_quads().cloned().chain([graph.to_owned()]).collect(),
                 );
                 let is_last = !own[at + 1..].iter().any(|(_, it)| it.may_reach(&patterns));
                 let theirs = self.head_of(catalog, None, Some(graph)).await?;
-                let is_live = theirs.is_some_and(|it| before == Some(&it.0) && is_same_release(ours, &it));
+                let is_live =
+                    theirs.is_some_and(|it| before.as_ref() == Some(&it.0) && is_same_release(ours, &it));
                 let (graph, batch) = (graph.to_owned(), id.clone());
                 return Ok(Some((HeadConflict { graph, batch, is_withdrawal: false }, is_last && is_live)));
             }
@@ -107,8 +108,7 @@ impl Uploads {
         let view = catalog.clone().with_draft(Some(draft));
         for (id, batch) in differences {
             let graph = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
-            let before = sources.head_before(graph, view.batch(id)?.sequence).map(|it| &it.batch);
-            if before != batch.source.difference().map(|it| &it.base) {
+            if !sources.follows_parent(&batch.source, view.batch(id)?.sequence) {
                 return Ok(Some(HeadConflict {
                     graph: graph.to_owned(),
                     batch: String::clone(id),
@@ -119,18 +119,21 @@ impl Uploads {
         Ok(None)
     }
 
-    /// The first conflict of a `draft` with the live heads.
+    /// The first conflict of a `draft` with the live heads. If its publisher `overrides` the others, only one that would put a release over a
+    /// newer one, or leave a head that nobody has sent.
     pub async fn head_conflict(
         &self,
         catalog: &Arc<Catalog>,
         draft: &str,
+        overrides: bool,
     ) -> Result<Option<HeadConflict>, Error> {
-        if let found @ Some(_) = self.withdrawal_beneath_head(catalog, draft).await? {
+        if let found @ Some(_) = self.withdrawal_beneath_head(catalog, draft, overrides).await? {
             return Ok(found);
         }
         let mut own = self.own_batches(catalog, draft).await?;
-        own.retain(|((_, batch), _)| {
-            batch.source.kind == BatchKind::Replace || batch.source.traces.transfer.is_some()
+        own.retain(|((id, batch), _)| match overrides {
+            true => batch.source.is_replacing_file(id) && batch.source.part(id) != Part::Dropped,
+            false => batch.source.kind == BatchKind::Replace || batch.source.traces.transfer.is_some(),
         });
         let Some(oldest) = own.iter().map(|(_, seen)| seen.version).min() else { return Ok(None) };
         let is_change = |id: &str, batch: &Batch| change_of(id, batch).is_some();
@@ -176,6 +179,7 @@ impl Uploads {
         &self,
         catalog: &Arc<Catalog>,
         draft: &str,
+        overrides: bool,
     ) -> Result<Option<HeadConflict>, Error> {
         let (after_live, mut sources) = (catalog.inputs.last_sequence() + 1, None);
         for id in catalog.draft(draft)?.contents().withdrawn {
@@ -184,14 +188,11 @@ impl Uploads {
                 && let Some(later) =
                     self.sources(catalog, Some(draft)).await?.taken_after(batch.sequence, &change)
             {
-                return Ok(Some(HeadConflict {
-                    graph: later.graph.clone(),
-                    batch: id.clone(),
-                    is_withdrawal: true,
-                }));
+                return Ok(Some(HeadConflict { graph: later.graph, batch: id.clone(), is_withdrawal: true }));
             }
             let is_release = |it: &&Batch| it.source.is_replacing_file(id) && it.source.part(id) == Part::Own;
-            let Some(release) = catalog.batch(id).ok().filter(is_release).filter(|it| it.withdrawn.is_none())
+            let Some(release) =
+                catalog.batch(id).ok().filter(is_release).filter(|it| it.withdrawn.is_none() && !overrides)
             else {
                 continue;
             };

@@ -150,10 +150,11 @@ pub(super) fn steps<'a>(
         releases.sort_by_key(|it| it.sequence);
         let is_of_quads = graph.as_deref().and_then(tessera_api::source_of_quads).is_some();
         let own = graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+        // It needs only the rows that the source supplied at its place.
         let is_own =
             |graph: u64, sequence| heads.head_by_hash(graph, sequence).is_some_and(|it| it.source == own);
         let sweeps = sweeps.iter().filter(|it| {
-            it.graphs.as_ref().is_none_or(|graphs| graphs.iter().any(|graph| is_own(*graph, it.sequence)))
+            it.graphs.as_deref().unwrap_or(&[graph_hash(own)]).iter().any(|graph| is_own(*graph, it.sequence))
         });
         let source = Source {
             live: releases

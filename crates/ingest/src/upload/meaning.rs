@@ -30,6 +30,8 @@ pub(super) struct Meaning {
     replaced: Option<u64>,
     /// Whether it is a release that is [compared](super::releases), or the repeat of one.
     pub is_compared: bool,
+    /// Whether it is a release that has not been saved before.
+    pub is_new_release: bool,
     repeat: Option<Repeat>,
     release: Option<Release>,
 }
@@ -106,7 +108,9 @@ impl Uploads {
                 meaning.repeat =
                     Some(Repeat { test, was_applied, rows: InForce::new(fastrand::u64(..)).into() });
             }
-            (None, Some(_)) => return Err(Error::NotFound("no batch has been saved under this id".into())),
+            (None, Some(_)) if !new.intent.is_patch => {
+                return Err(Error::NotFound("no batch has been saved under this id".into()));
+            }
             (None, None) if new.intent.is_plain && new.kind == BatchKind::Add => {
                 meaning.sources = Some(self.sources(catalog, draft).await?);
             }
@@ -116,7 +120,8 @@ impl Uploads {
             }
             _ => {}
         }
-        if saved.is_none() && new.is_release() {
+        meaning.is_new_release = saved.is_none() && new.is_release();
+        if meaning.is_new_release {
             let graph = new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH);
             super::quads::check_owners(&self.sources(catalog, draft).await?, graph, [graph].into_iter())?;
         }
@@ -165,7 +170,7 @@ impl Uploads {
             (self.sources(catalog, draft).await?, graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH));
         let Some(head) = sources.head_before(graph, sequence) else { return Ok(None) };
         let found = self.node.with_batch(catalog.clone(), &head.batch).await?;
-        Ok(found.batch_seen_from(draft, &head.batch).map(|it| (head.batch.clone(), it.clone())))
+        Ok(found.batch_seen_from(draft, &head.batch).map(|it| (head.batch, it.clone())))
     }
 
     /// For a batch that has come whole: whether it is a release that leaves the edits in force. One that has lost other rows than it
@@ -220,14 +225,28 @@ impl Uploads {
         Ok(emptied)
     }
 
-    /// For the record of a `release`.
-    pub(super) async fn parent_of(&self, state: &UploadState, release: &Source) -> Result<Parent, Error> {
-        if let Some(difference) = release.difference() {
-            return Ok(Parent::Head(difference.base.clone()));
+    /// For the record of a `new` release. It is refused if it is known to be older than that head.
+    pub(super) async fn parent_of(&self, state: &UploadState, new: &NewBatch) -> Result<Parent, Error> {
+        let (catalog, graph) =
+            (self.node.catalog().await?, new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH));
+        if let Some(began_after) = catalog.inputs.parts().get(&new.id).and_then(|it| it.began_after)
+            && self.sources(&catalog, None).await?.head(graph).is_some_and(|it| it.sequence > began_after)
+        {
+            return Err(Error::Conflict(
+                "nothing was saved: another release of that source has been saved since this one's first part came. \
+                 If this one is to replace that, send all its parts again with a new --release".into(),
+            ));
         }
-        let sources = self.sources(&self.node.consensus.local(), state.draft.as_deref()).await?;
-        let head = sources.head(release.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH));
-        Ok(head.map_or(Parent::None, |it| Parent::Head(it.batch.clone())))
+        let head = match &new.delivery.difference {
+            Some(difference) => Some(difference.base.clone()),
+            None => self.sources(&catalog, state.draft.as_deref()).await?.head(graph).map(|it| it.batch),
+        };
+        if new.intent.is_parent.as_ref().is_some_and(|is_parent| !head.as_deref().is_some_and(&**is_parent)) {
+            return Err(Error::Unmet(
+                "the source has another head than the release was sent to follow".into(),
+            ));
+        }
+        Ok(head.map_or(Parent::None, Parent::Head))
     }
 
     /// Hashes the `pieces` of a repeat, and says whether their rows are in force. They count as that unless it was asked.

@@ -230,6 +230,11 @@ impl Uploads {
         let mut delivery =
             (new.kind == BatchKind::Replace || looks_like_a_file || new.delivery.rows.is_some())
                 .then(|| Box::new(new.delivery.clone()));
+        // Whatever else is judged by the head comes after this, and the release is saved only if that is the same still.
+        let parent = match new.is_release() {
+            true => Some(self.parent_of(&state, &new).boxed().await?.into()),
+            false => None,
+        };
         let upload = Upload { hold: new.hold, with: new.with.clone(), ..Upload::default() };
         let NewBatch {
             id,
@@ -291,14 +296,12 @@ impl Uploads {
                 parts,
                 same_as,
                 emptied: None,
-                parent: None,
+                parent,
             },
             ..source
         };
         if kind == BatchKind::Patch {
             source.traces.emptied = Some(self.emptied_graphs(&state).boxed().await?.into());
-        } else if source.is_replacing_file(&id) {
-            source.traces.parent = Some(self.parent_of(&state, &source).boxed().await?.into());
         }
         let blocks = state.blocks.lock().clone();
         let upload =
@@ -310,6 +313,9 @@ impl Uploads {
             && let Some(Delivery { rows: Some(rows), difference: Some(difference), .. }) =
                 batch.upload.source.delivery.as_deref_mut()
         {
+            if intent.in_force.is_some() && came + went > 0 {
+                return Err(Error::Unmet("the patch would change the source's head".into()));
+            }
             (*rows, difference.came, difference.went) = ((*rows + came).saturating_sub(went), came, went);
             if let Some(test) = size_test {
                 test(*rows, Vec::new()).await?;

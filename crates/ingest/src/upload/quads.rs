@@ -44,8 +44,7 @@ impl Uploads {
             )));
         }
         check_owners(&sources, source, named.iter().map(String::as_str))?;
-        let emptied =
-            sources.graphs_of(source, u64::MAX).filter(|it| !named.contains(*it)).cloned().collect();
+        let emptied = sources.graphs_of(source, u64::MAX).filter(|it| !named.contains(it)).collect();
         let graphs = ReleasedGraphs { named: named.into_iter().collect(), emptied };
         state.content.clear_graphs(graphs.named.iter().chain(&graphs.emptied));
         state.content.opening().iter().try_for_each(|chunk| state.check_rows(chunk)).map(|()| graphs)

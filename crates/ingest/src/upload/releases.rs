@@ -28,6 +28,17 @@ fn content_hash(comparison: &Comparison, rows: u64) -> [u8; 32] {
     words.as_flattened().try_into().expect("four times 8 bytes")
 }
 
+pub(super) fn head_has_changed() -> Error {
+    Error::unavailable("the source's head has changed meanwhile, so the release must be compared again")
+}
+
+/// Whether a `draft` can count on the release `head` without having one of its own: that is in the draft, or in its base.
+fn is_seen_by(catalog: &tessera_catalog::Catalog, draft: &str, (id, head): &(String, Arc<Batch>)) -> bool {
+    let draft = catalog.draft(draft).ok();
+    draft.is_some_and(|it| it.batch(id).is_some())
+        || head.version <= draft.map_or(catalog.latest().version, |it| it.base)
+}
+
 /// Refuses a release under the id of one that was `saved` with other rows.
 fn check_same(new: &NewBatch, saved: &Batch, comparison: &Comparison) -> Result<(), Error> {
     let was_compared = saved.source.delivery.as_ref().is_some_and(|it| it.rows.is_some());
@@ -86,7 +97,10 @@ impl Uploads {
         });
         let content_hash = content_hash(&comparison, came_rows + went_rows + comparison.sent().rows - rows);
         let keyed_hash = keyed_hash(&comparison);
-        let outcome = match unchanged {
+        let is_seen = |base: &&_| {
+            state.draft.as_ref().is_none_or(|it| is_seen_by(&self.node.consensus.local(), it, base))
+        };
+        let outcome = match unchanged.filter(is_seen) {
             Some(base) => {
                 self.check_clearing(&head[0]).await?;
                 (false, self.keep_head(new, base, &mut comparison, state).await?)
@@ -155,7 +169,10 @@ impl Uploads {
         let sources = self.sources(&catalog, state.draft.as_deref()).await?;
         let lacks_a_graph =
             new.source_of_quads().is_some_and(|it| sources.taken_from(it, u64::MAX).is_some());
-        let wanted = if new.intent.resets || lacks_a_graph { Wanted::Whole } else { Wanted::Difference };
+        // A live release has come between, which may yet be withdrawn.
+        let is_mixed = state.draft.is_some() && !crate::sources::is_linked(&head);
+        let wanted =
+            if new.intent.resets || lacks_a_graph || is_mixed { Wanted::Whole } else { Wanted::Difference };
         let (repeats, sent) = (comparison.open(state, &head, wanted).await?, comparison.sent().rows);
         if let Some(source) = new.source_of_quads() {
             new.delivery.graphs = Some(self.released_graphs(state, source).await?);
@@ -219,9 +236,7 @@ impl Uploads {
     ) -> Result<(), Error> {
         match self.sources(catalog, draft).await?.head(graph.unwrap_or(UNNAMED_GRAPH)) {
             Some(head) if head.batch == id => Ok(()),
-            _ => Err(Error::unavailable(
-                "the source's head has changed meanwhile, so the release must be compared again",
-            )),
+            _ => Err(head_has_changed()),
         }
     }
 

@@ -46,17 +46,16 @@ impl Unsaved {
 }
 
 impl Uploads {
-    /// If the batch is a difference: the last sequence on record, once its base has been found to be the head still.
-    async fn check_base(&self, Unsaved { state, upload, .. }: &Unsaved) -> Result<Option<u64>, Error> {
-        let Some(difference) =
-            upload.source.difference().filter(|_| state.meaning.is_compared || state.content.is_patch)
-        else {
+    /// If the batch is a new release: the last sequence on record, once its parent has been found to be the head still.
+    async fn check_parent(&self, Unsaved { state, upload, .. }: &Unsaved) -> Result<Option<u64>, Error> {
+        if !state.meaning.is_new_release || upload.source.kind != BatchKind::Replace {
             return Ok(None);
-        };
+        }
         let catalog = self.node.catalog().await?;
-        self.check_head(&catalog, state.draft.as_deref(), upload.source.graph.as_deref(), &difference.base)
-            .await?;
-        Ok(Some(catalog.inputs.last_sequence()))
+        match self.sources(&catalog, state.draft.as_deref()).await?.follows_parent(&upload.source, u64::MAX) {
+            true => Ok(Some(catalog.inputs.last_sequence())),
+            false => Err(super::releases::head_has_changed()),
+        }
     }
 
     /// Has the catalog record a batch, unless there is one `after` that sequence.
@@ -71,7 +70,7 @@ impl Uploads {
             (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
         loop {
             let of_graphs = self.check_graphs(&batch.state, &batch.upload.source).boxed().await?;
-            let known = self.check_base(batch).boxed().await?.into_iter().chain(of_graphs).min();
+            let known = self.check_parent(batch).boxed().await?.into_iter().chain(of_graphs).min();
             batch.upload.if_replacements =
                 self.check_still_plain(&batch.state, &batch.upload.source).boxed().await?;
             let may_retry = !has_condition && (known.is_some() || batch.upload.if_replacements.is_some());

@@ -66,6 +66,8 @@ pub struct Outline {
     pub targets: Vec<String>,
     /// Whether it drops all named graphs.
     pub ends_named: bool,
+    /// Whether it drops the unnamed graph with them.
+    pub ends_all: bool,
     /// Whether an `INSERT DATA` has a blank node.
     pub has_blank_data: bool,
     /// Whether it calls `RAND`, `UUID`, `STRUUID` or `BNODE`.
@@ -91,7 +93,7 @@ pub struct Step {
     pub moves_to_new_nodes: bool,
     /// The hashes of the graphs that belong to sources. A `COPY` or `MOVE` to one changes only the rows that differ.
     pub source_graphs: Vec<u64>,
-    /// The IRIs that it ends with all named graphs, even if they hold nothing.
+    /// The IRIs that it ends if it drops all graphs, even if they hold nothing.
     pub source_iris: Vec<String>,
     /// Whether the caller names the graphs of the closure for each deletion from every graph. Those that the step itself has added to are then named for it.
     pub names_graphs: bool,
@@ -152,6 +154,7 @@ impl Update<'_> {
             clears,
             targets: statements.iter().filter_map(target_of).map(str::to_owned).collect(),
             ends_named: operations.iter().copied().any(ends_named),
+            ends_all: operations.iter().any(|it| matches!(it, Operation::Clear { graph, .. } | Operation::Drop { graph, .. } if *graph == GraphTarget::AllGraphs)),
             has_blank_data,
             has_chance,
             steps,

@@ -10,7 +10,9 @@ use spargebra::algebra::{GraphTarget, QueryDataset};
 use spargebra::term::{
     GraphName, GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern,
 };
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, check_terms, named_graph, to_text};
+use tessera_rdf::{
+    Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, UNNAMED_GRAPH, check_terms, named_graph, to_text,
+};
 
 use super::Step;
 use super::budget::Budget;
@@ -288,13 +290,21 @@ impl BatchBuilder<'_> {
         match target {
             GraphTarget::NamedNode(iri) => self.empty_graph(action, Some(&to_text(iri))),
             // The unnamed graph may be outside the dataset.
-            GraphTarget::AllGraphs if !self.setting.has_all_graphs && !self.closure.holds_any_in(None)? => {}
+            GraphTarget::AllGraphs
+                if !self.setting.has_all_graphs
+                    && !self.setting.source_iris.iter().any(|it| it == UNNAMED_GRAPH)
+                    && !self.closure.holds_any_in(None)? => {}
             GraphTarget::DefaultGraph | GraphTarget::AllGraphs => self.empty_graph(action, None),
             GraphTarget::NamedGraphs => {}
         }
         if matches!(target, GraphTarget::AllGraphs | GraphTarget::NamedGraphs) {
-            let mut empty =
-                BTreeSet::from_iter(self.setting.source_iris.iter().map(|it| format!("<{it}>").into_bytes()));
+            let mut empty = BTreeSet::from_iter(
+                self.setting
+                    .source_iris
+                    .iter()
+                    .filter(|it| *it != UNNAMED_GRAPH)
+                    .map(|it| format!("<{it}>").into_bytes()),
+            );
             for graphs in self.closure.named_graphs()?.chunks(1 << 10) {
                 let names = self.closure.names(View::Asserted, graphs.to_vec())?;
                 for name in graphs.iter().map(|&graph| names.one(graph)) {

@@ -18,15 +18,15 @@ use crate::parallel::in_parallel;
 const TRIES_MAX: usize = 20;
 
 pub(super) enum Choice {
-    /// Under this id.
-    Send(String),
+    /// Under this id, and only after the head with that one.
+    Send(String, Option<String>),
     /// The files are the head, which has this id.
     Unchanged(String),
 }
 
 impl Choice {
     fn id(&self) -> &str {
-        let (Self::Send(id) | Self::Unchanged(id)) = self;
+        let (Self::Send(id, _) | Self::Unchanged(id)) = self;
         id
     }
 }
@@ -58,6 +58,8 @@ impl Ingest {
             it.mixed || ((it.unclear > 0 || it.head.batch.left_out.is_some()) && !upload.is_import)
         });
         let head = source.map(|it| it.head.batch.batch);
+        // A derived id leaves no record if nothing changes, so nothing else would stop a late try.
+        let parent = head.clone().filter(|_| upload.id.is_none() && !upload.is_import);
         match head.filter(|id| saved.iter().any(|it| it.batch.batch == *id)) {
             None if upload.id.is_some() && saved.iter().any(|it| it.source.kind == BatchKind::Replace) => {
                 Err(bad_input(format!(
@@ -71,7 +73,7 @@ impl Ingest {
                 }
                 Ok(Choice::Unchanged(head))
             }
-            _ => Ok(Choice::Send(self.next_id(upload, &saved)?)),
+            _ => Ok(Choice::Send(self.next_id(upload, &saved)?, parent)),
         }
     }
 
@@ -176,7 +178,9 @@ impl Ingest {
                     Delivery { files: Some(upload.files.len() as u32), ..self.delivery(Part::Own, None) }
                 }
             };
-            let target = Target { delivery: Some(&delivery), hold, with, ..self.target(upload, choice.id()) };
+            let parent = if let Choice::Send(_, parent) = choice { parent.as_deref() } else { None };
+            let target =
+                Target { delivery: Some(&delivery), hold, with, parent, ..self.target(upload, choice.id()) };
             self.send(upload, target, None)
         };
         let mut held = Vec::from_iter(all.iter().copied().filter(|it| matches!(it.1, Choice::Send(..))));

@@ -278,12 +278,17 @@ fn a_confined_token_cannot_tell_two_clusters_apart_that_differ_only_outside_its_
                     .bool()
                     .then(|| Row::Add(format!("<x:t{}> {LABEL} \"name-{step}\"", step % 7), GRAPHS[0])),
             );
-            bare.site.save(&Change::Batch(format!("open-{step}"), rows.clone()), "");
+            let open = Change::Batch(format!("open-{step}"), rows.clone());
             if random.u8(..3) == 0 && !matches!(rows[0], Row::Clear(_)) {
                 rows.splice(..0, hidden_rows(&mut random, step, &all));
             }
             all.extend([hidden, Change::Batch(format!("open-{step}"), rows)]);
             full.site.save(all.last().unwrap(), "");
+            // A deletion without a graph has the hidden changes that it reads published first.
+            while bare.site.latest() < full.site.latest() {
+                bare.site.update("", "INSERT DATA {}");
+            }
+            bare.site.save(&open, "");
 
             let (choice, earlier) = (random.u8(..12), random.usize(purged..=step));
             if choice == 0 {

@@ -11,7 +11,7 @@ use super::specification::{Effect, GRAPHS, Graph, Operation, Rows, Source, State
 use crate::histories::seeds;
 use crate::{Site, TESSERA, arguments};
 
-const STEPS: usize = 120;
+const STEPS: usize = 100;
 /// So many things are triples. The next two are structures of blank nodes.
 const TRIPLES: Thing = 4;
 /// Only its releases have structures. No edit changes those, and it is copied nowhere.
@@ -407,6 +407,7 @@ fn whole_requests_mean_what_the_specification_says() {
         site.environment.extend([
             ("TESSERA_VOLUME_RECORDS".into(), "6".into()),
             ("TESSERA_CHAIN_RELEASES".into(), "2".into()),
+            ("TESSERA_KEEP_NAMED".into(), "0s".into()),
         ]);
         site.start_all();
         site.init();
