@@ -149,9 +149,10 @@ async fn change(
                 (while_wanted(body), encoding(&head.headers)?);
             let (turn, text) = in_turn(&write.uploads, &new.sender, body).await?;
             let syntax = (format, crate::parameters::charset(&head.headers));
-            let content = write.uploads.read_content(turn, &new, text, syntax, compression).await?;
+            let (content, left_out) =
+                write.uploads.read_content(turn, &new, text, syntax, compression).await?;
             let batch = Box::pin(crate::update::make_equal(&reads, &head, &write, graph, content)).await?;
-            return write.respond(&reads, batch, StatusCode::OK).await;
+            return write.respond(&reads, Batch { left_out, ..batch }, StatusCode::OK).await;
         }
         Method::DELETE => {
             new.update = Some(Box::new(|| ONLY_EMPTIES.to_owned()));

@@ -37,7 +37,7 @@ fn check(chunk: &Chunk, graph: Option<Option<&[u8]>>, is_patch: bool) -> Result<
 }
 
 impl Uploads {
-    /// Parses the `text` of a `new` batch, and saves nothing.
+    /// Parses the `text` of a `new` batch, and saves nothing. Also says what the parser has left out.
     pub async fn read_content(
         &self,
         _turn: Turn,
@@ -45,7 +45,7 @@ impl Uploads {
         text: impl Read + Send + 'static,
         (format, charset): (Format, Option<String>),
         compression: Compression,
-    ) -> Result<Content, Error> {
+    ) -> Result<(Content, Option<String>), Error> {
         let (mut scope, is_patch) = (new.scope()?, new.intent.is_patch);
         if format.may_be_obo() {
             scope.obo_iris = obo_iris::in_force(&self.node).await?;
@@ -62,7 +62,7 @@ impl Uploads {
         let (_cancel, room) =
             (scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed)), pieces.room());
         let read = spawn_blocking(move || {
-            let mut content = Content::default();
+            let (mut content, left_out) = (Content::default(), pieces.left_out.clone());
             for piece in pieces {
                 let chunk = piece?.parse()?;
                 check(&chunk, graph.as_ref().map(Option::as_deref), is_patch)?;
@@ -79,7 +79,7 @@ impl Uploads {
                     )));
                 }
             }
-            Ok(content)
+            Ok((content, left_out.get().cloned()))
         });
         tokio::select! {
             content = read => content.map_err(Error::internal)?,
@@ -100,7 +100,7 @@ impl Uploads {
                 "`source` is for an RDF Patch. Send a whole release with `replace`",
             ));
         }
-        let content = self.read_content(turn, &new, text, syntax, compression).await?;
+        let (content, _) = self.read_content(turn, &new, text, syntax, compression).await?;
         let chunks =
             spawn_blocking(|| content.last_rows(fastrand::u64(..))).await.map_err(Error::internal)?;
         let (catalog, draft) =

@@ -62,7 +62,20 @@ impl Story {
                     side.purged_at = step;
                 }
                 (roll @ 1..=4, Some(name)) => {
-                    site.ok(if roll > 1 { "draft publish --force" } else { "draft discard" }, name);
+                    let words = if roll > 1 { "draft publish --force" } else { "draft discard" };
+                    let output = site.command(&crate::arguments(words, name)).output().unwrap();
+                    if !output.status.success() {
+                        // No flag puts a release over a newer one.
+                        let is_release = |it| matches!(self.rows[&it], Rows::Replace);
+                        let have_one = [&side.drafts[&side.open[name]], &side.live]
+                            .map(|it| batches(it).any(is_release));
+                        let said = String::from_utf8_lossy(&output.stderr);
+                        assert!(
+                            have_one == [true; 2] && said.contains("release of <x:g> has changed"),
+                            "{said}"
+                        );
+                        continue;
+                    }
                     let changes = &side.drafts[&side.open.remove(name).unwrap()];
                     side.live.extend(changes.iter().filter(|_| roll > 1));
                 }

@@ -3,6 +3,7 @@
 mod blank_nodes;
 mod cancelling;
 mod catching_up;
+mod confined_edits;
 mod corrections;
 mod datasets;
 mod dumps;

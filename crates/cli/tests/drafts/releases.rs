@@ -419,3 +419,14 @@ fn what_the_job_has_written_to_the_graph_of_an_import_stays() {
     }
     nights("moved put");
 }
+
+#[test]
+fn an_import_stays_while_a_source_of_quads_imports_it() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "units", "");
+    fs::write(site.path("lab.nq"), "<x:lab> <http://www.w3.org/2002/07/owl#imports> <x:units> <x:lab> .\n")
+        .unwrap();
+    site.ok("ingest --replace --source lab", &site.path("lab.nq"));
+    site.ontology("a", "a2", "deep", "");
+    assert_eq!(site.here(), "a2 deep units");
+}

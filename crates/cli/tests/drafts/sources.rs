@@ -34,6 +34,7 @@ fn over_http_a_release_is_judged_as_the_command_judges_it() {
         409
     );
     assert_eq!(site.put("more?graph=x:lab&edit=true", ":ben :is :here .").0, 201);
+    site.ok("run", "");
     for (id, draft) in [("tuesday", ""), ("night", "&draft=night")].repeat(2) {
         assert_eq!(site.put(&format!("{id}{lab}{draft}"), release), (200, "monday".into()));
     }

@@ -183,8 +183,10 @@ impl Batches {
             if part == Part::Dropped {
                 return Ok(headers);
             }
-            // Release 0.2 recorded only those that the request named, and a purge takes some off the record.
-            let are_recorded = source.traces.keyed_hash.is_some() && batch.purged.is_none();
+            // Release 0.2 recorded only those that the request named, and a purge takes some off the record. A release of quads records none.
+            let are_recorded = source.traces.keyed_hash.is_some()
+                && batch.purged.is_none()
+                && source.released_graphs().is_none();
             // A record that has any also has what those imported at the time.
             let has_none = part == Part::Own && are_recorded && source.imports.is_empty();
             if has_none || !batch.is_difference() {

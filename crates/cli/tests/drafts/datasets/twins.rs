@@ -285,7 +285,7 @@ fn a_confined_token_cannot_tell_two_clusters_apart_that_differ_only_outside_its_
             all.extend([hidden, Change::Batch(format!("open-{step}"), rows)]);
             full.site.save(all.last().unwrap(), "");
             // A deletion without a graph has the hidden changes that it reads published first.
-            while bare.site.latest() < full.site.latest() {
+            while bare.latest() < full.latest() {
                 bare.site.update("", "INSERT DATA {}");
             }
             bare.site.save(&open, "");

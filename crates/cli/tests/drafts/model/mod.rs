@@ -243,7 +243,7 @@ impl History {
             // Otherwise the same release has gone live.
             if self.model.judge_publication(name) == Verdict::Refused {
                 self.attempt(Verdict::Refused, "draft publish", name);
-                self.attempt(Verdict::Refused, "diff --draft", name);
+                self.attempt(Verdict::Done, "diff --draft", name);
             }
             self.discard_draft(name);
         }
