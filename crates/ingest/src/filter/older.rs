@@ -28,8 +28,8 @@ impl Uploads {
             for head in sources.heads_that_learnt() {
                 let is_protected = sources
                     .graphs_of(&head.source, u64::MAX)
-                    .chain([&head.source])
-                    .any(|it| protection.covers(it));
+                    .chain([head.source.clone()])
+                    .any(|it| protection.covers(&it));
                 let draft =
                     draft.filter(|it| catalog.draft(it).is_ok_and(|it| it.batch(&head.batch).is_some()));
                 let scope =

@@ -28,7 +28,7 @@ impl Corrections {
     ) -> Result<Self, Error> {
         let (sources, mut all) = (uploads.sources(catalog, draft).await?, Vec::new());
         let mut pages = uploads.node.pages(catalog.clone().with_draft(draft), sources.last_reset(source));
-        let graphs = sources.graphs_of(source, u64::MAX).cloned().chain([source.to_owned()]);
+        let graphs = sources.graphs_of(source, u64::MAX).chain([source.to_owned()]);
         let graphs = tessera_api::GraphPatterns(graphs.collect());
         while let Some(mut page) = pages.next().await? {
             page.retain(|(id, it)| {

@@ -182,7 +182,7 @@ impl Uploads {
             |it: &(_, Arc<Batch>)| it.1.delivered_triples() + it.1.source.traces.filtered_triples() == sent;
         if let Some(test) = new.size_test.take_if(|_| !head.last().is_some_and(has_size)) {
             let is_first = new.source_of_quads().is_some_and(|it| sources.head(it).is_none());
-            let named = new.delivery.graphs.iter().filter(|_| is_first).flat_map(|it| it.named.clone());
+            let named = new.delivery.graphs.iter().filter(|_| is_first).flat_map(|it| it.named.to_vec());
             test(sent - repeats, named.collect()).await?;
         }
         let compared = comparison.carry_out(state, &head).await?;

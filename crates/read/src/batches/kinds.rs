@@ -213,7 +213,7 @@ impl Batches {
             kinds.iter().map(|it| it.1.waiting as u64).sum()
         };
         let graphs = match last.source.released_graphs() {
-            Some(graphs) => graphs.named.clone(),
+            Some(graphs) => graphs.named.to_vec(),
             None => vec![release.graph.as_deref().unwrap_or(UNNAMED_GRAPH).to_owned()],
         };
         Ok(Change { rows: replay.rows, held, graphs, is_shown: shown > 0, kinds })
