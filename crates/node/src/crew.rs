@@ -1,7 +1,8 @@
 //! Shares the tasks of one step among nodes. Releases, folds, purges and restores all do that here, so that being late never makes more work.
 //!
 //! - A node has only a few calls at a time, and takes its next task when it has ended one. So no task waits in another node's queue.
-//! - What is timed is a node's silence: the time in which it ends none of its calls, while most others do.
+//! - What is timed is a node's silence: the time in which it ends none of its calls, while most others do. One that is many times slower
+//!   than the rest, with much left to do, counts as silent.
 //! - A node that fails is out of the step. What it has finished is kept, and its other tasks go to the nodes that can take them.
 //! - This node remembers who has failed it, so that a step which has to begin again [does without them](Node::sound_nodes).
 
@@ -20,6 +21,9 @@ use crate::{Error, Node};
 
 /// Silence is counted in these, so a pause of this process is not held against the others.
 const TICK: Duration = Duration::from_secs(1);
+/// A node is left behind if its calls take this many times as long as the others', and the rest of them would take so many times the longest silence.
+const SLOWNESS_MAX: f32 = 8.0;
+const LEFT_OVER_SILENCE: f32 = 3.0;
 /// A step that begins again does without the nodes that have failed within this time.
 const FAILURE_LASTS: Duration = Duration::from_secs(2 * 3600);
 /// Those between the tries of a call that has got no reply. There are no more once they have taken [`RETRY_TIME_MAX`].
@@ -45,6 +49,9 @@ struct Member {
     /// The tasks that it can take. Others may have done so.
     queue: VecDeque<usize>,
     calls: usize,
+    /// How many it has ended, and for how long it has had any.
+    ended: u32,
+    busy_ticks: u32,
     silent_ticks: u32,
     /// Cancelled once it is out.
     out: CancellationToken,
@@ -91,7 +98,7 @@ impl Crew {
                 }
             };
             let member = members.get_mut(&node).expect("it has had a task");
-            (member.calls, member.silent_ticks) = (member.calls - 1, 0);
+            (member.calls, member.ended, member.silent_ticks) = (member.calls - 1, member.ended + 1, 0);
             let error = match outcome.unwrap_or_else(|| Err(Error::unavailable("a node has fallen silent"))) {
                 Ok(done) => {
                     free.push(node);
@@ -123,13 +130,23 @@ impl Crew {
     fn stop_the_silent(self, members: &mut BTreeMap<NodeId, Member>) {
         let (ticks_max, count) =
             (self.silence_max.map_or(0.0, |it| it.div_duration_f32(TICK)), members.len());
-        members.values_mut().for_each(|it| it.silent_ticks += u32::from(it.calls > 0));
-        let are_few =
-            2 * members.values().filter(|it| it.silent_ticks as f32 > ticks_max / 2.0).count() <= count + 1;
-        members
-            .values()
-            .filter(|it| are_few && it.silent_ticks as f32 > ticks_max)
-            .for_each(|it| it.out.cancel());
+        for member in members.values_mut().filter(|it| it.calls > 0) {
+            (member.busy_ticks, member.silent_ticks) = (member.busy_ticks + 1, member.silent_ticks + 1);
+        }
+        let (all_ticks, all_ended) =
+            members.values().fold((0, 0), |sum, it| (sum.0 + it.busy_ticks, sum.1 + it.ended));
+        let is_left_behind = |it: &Member| {
+            let pace = it.busy_ticks as f32 / it.ended.max(1) as f32;
+            let usual = (all_ticks - it.busy_ticks) as f32 / (all_ended - it.ended).max(1) as f32;
+            it.busy_ticks as f32 > ticks_max
+                && pace > SLOWNESS_MAX * usual
+                && pace * it.queue.len() as f32 > LEFT_OVER_SILENCE * ticks_max
+        };
+        let is_doubtful = |it: &&Member| it.silent_ticks as f32 > ticks_max / 2.0 || is_left_behind(it);
+        if 2 * members.values().filter(is_doubtful).count() <= count + 1 {
+            let late = members.values().filter(|it| it.silent_ticks as f32 > ticks_max || is_left_behind(it));
+            late.for_each(|it| it.out.cancel());
+        }
     }
 }
 
@@ -243,17 +260,16 @@ mod tests {
     async fn a_step_keeps_what_is_done_and_goes_on_without_a_node_that_fails_or_is_silent() {
         let pinned = Vec::from_iter((0..400).map(|it| vec![NodeId(it % 4)]));
         let free = Vec::from_iter((0..400).map(|it| vec![NodeId(it % 4), NodeId((it + 1) % 4)]));
-        // (seconds, whether it is left out, how many of its own tasks are not done). A long queue is no silence.
-        for (seconds, has_failed, undone) in [(Some(8), false, 0), (Some(3600), true, 100), (None, true, 98)]
+        // (seconds, how many of its own tasks are not done). A long queue is no silence.
+        for (seconds, undone) in
+            [(Some(4), 0..=0), (Some(9), 90..=98), (Some(3600), 100..=100), (None, 97..=98)]
         {
-            let (done, failed) = done_by(&pinned, seconds).await;
+            let ((done, failed), has_failed) = (done_by(&pinned, seconds).await, !undone.contains(&0));
             let missing = done.iter().filter(|it| it.is_none()).count();
-            assert!(
-                failed == has_failed && (undone - usize::from(seconds.is_none())..=undone).contains(&missing)
-            );
+            assert!(failed == has_failed && undone.contains(&missing), "{seconds:?}: {missing}");
             let (done, failed) = done_by(&free, seconds).await;
             assert!(failed == has_failed && done.iter().all(Option::is_some), "{seconds:?}");
-            assert!(done.iter().filter(|it| **it == Some(0)).count() < 30, "{seconds:?}");
+            assert!(done.iter().filter(|it| **it == Some(0)).count() < 50, "{seconds:?}");
         }
     }
 }

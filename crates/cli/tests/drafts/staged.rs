@@ -64,6 +64,21 @@ fn a_draft_is_not_published_while_its_release_waits_for_a_part() {
 }
 
 #[test]
+fn the_senders_that_repeat_a_release_share_the_reading_of_its_chunks() {
+    let mut site = Site::start(1);
+    site.restart(0, "copies-before-reading=sleep:0");
+    let send_all = || {
+        for part in 0..8 {
+            let file = site.file(&format!("{part}.ttl"), &format!(":p{part} :is :here ."));
+            site.ok(&format!("{REPLACE} --release night --part {part}/8"), &file);
+        }
+        site.log(0).matches("failpoint copies-before-reading").count()
+    };
+    let (first, repeated) = (send_all(), send_all());
+    assert!((1..8).contains(&(repeated - first)), "{first} and {repeated}");
+}
+
+#[test]
 fn the_files_of_a_revoked_token_are_not_saved() {
     let mut site = Site(Cluster::stopped(TESSERA, 1));
     let secret = site.directory().join("secret").display().to_string();

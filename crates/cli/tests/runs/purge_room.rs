@@ -91,6 +91,26 @@ fn the_status_warns_while_a_release_still_fits_and_until_there_is_room_again() {
 }
 
 #[test]
+fn staged_files_do_not_count_against_the_room_for_a_purge() {
+    on_small_disk(&[("TESSERA_DISK_RESERVE", "4MiB")], |site| {
+        fill(site, |target, text| site.send(0, "PUT", target, "application/n-triples", text));
+        let noise = |bytes| {
+            let text = String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(bytes));
+            format!("<x:a> <x:text> \"{text}\" .\n")
+        };
+        let room = || {
+            let metrics = retried(|| site.get(0, "/metrics")).text;
+            metrics.lines().find_map(|it| it.strip_prefix("tessera_disk_room_bytes ")?.parse::<usize>().ok())
+        };
+        for file in (0..).take_while(|_| room().unwrap() > 5 << 20) {
+            let target = format!("release?replace=true&graph=x:lab&file={file}");
+            assert_eq!(site.put_batch(0, &target, noise(1 << 20)).status, 202);
+        }
+        assert_eq!(site.put_batch(0, "night?graph=x:main", noise(2 << 20)).status, 201);
+    });
+}
+
+#[test]
 fn patches_that_mostly_add_stop_no_night() {
     on_small_disk(&[], |site| {
         fill(site, |target, text| {

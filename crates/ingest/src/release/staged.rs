@@ -182,7 +182,9 @@ impl Staged {
         let mut releases = self.releases.lock();
         while releases.values().map(Release::open_files).sum::<usize>() >= FILES_MAX {
             let others = releases.iter().filter(|(other, it)| *other != name && it.open_files() > 0);
-            let idle = others.min_by_key(|it| it.1.used).map(|it| it.0.clone()).ok_or_else(|| {
+            // The other senders of a part that waits may have ended, so that nobody would send it again.
+            let idle = others.min_by_key(|(_, it)| (it.is_compared(), !it.senders.is_empty(), it.used));
+            let idle = idle.map(|it| it.0.clone()).ok_or_else(|| {
                 Error::bad_input(format!(
                     "a node takes {FILES_MAX} files of a release. Send them to more nodes"
                 ))

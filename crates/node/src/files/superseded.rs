@@ -165,6 +165,21 @@ fn quads_are_superseded_once_all_their_graphs_are_replaced() {
 }
 
 #[test]
+fn a_release_that_a_fold_has_covered_is_no_reason_for_a_purge() {
+    let source = Source { kind: BatchKind::Replace, graph: Some("x:a".into()), ..Default::default() };
+    let freed = |covered_in| {
+        let (mut emptied, release) =
+            (Emptied::default(), Batch { source: source.clone(), ..Batch::default() });
+        emptied.pass(&release, 100);
+        emptied.pass(
+            &Batch { folded: Some(tessera_api::Folded { covered_in, ..Default::default() }), ..release },
+            100,
+        )
+    };
+    assert_eq!([freed(None), freed(Some(2))], [100, 0]);
+}
+
+#[test]
 fn one_emptied_graph_does_not_stand_for_all_that_begin_like_it() {
     let mut emptied = Emptied::default();
     emptied.add("x:site/0");

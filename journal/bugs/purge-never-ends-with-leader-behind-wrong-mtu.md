@@ -1,0 +1,9 @@
+# A purge never ended beside a node that lost large packets
+
+**Found by** a review of 0.6. The cleaning failed every 30 s, and no version was published.
+
+**Cause.** The probe for cuts was one small packet, and nothing remembered which node had failed.
+
+**Fix.** The probe fills a large packet each way, and a step begins again without the nodes that have failed it. See [shared-steps.md](../shared-steps.md).
+
+**Test.** `every_step_ends_beside_a_node_without_inodes` shows the second. No test in the repository drops large packets during a purge.
