@@ -7,15 +7,15 @@ use tessera_catalog::{Catalog, FileId, NodeId};
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
 
-/// Of one call, which is about a few megabytes.
-const TIME_MAX: Duration = Duration::from_secs(600);
+/// A call may take as long as it needs, while its node shows signs of life.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// Gives up once the catalog has that node down.
 pub(crate) async fn call<C, T>(node: &Node, to: NodeId, request: &C) -> Result<T, Error>
 where
     C: Call<Reply = Result<T, String>>,
 {
-    node.call_while_up(to, request, TIME_MAX).await
+    node.call_while_up(to, request, SILENCE_MAX).await
 }
 
 /// The nodes among which some tasks are shared. A task is a file and a number of rows, and `request` makes the call for the task

@@ -23,10 +23,8 @@ const CALL_BYTES: u64 = 8 << 20;
 const CALL_FILES: usize = 64;
 const CALLS_AT_ONCE: usize = 2;
 const READS_AT_ONCE: usize = 4;
-/// A holder that ends no call for so long is passed over, if another can take its place.
+/// A holder that ends no call for so long is passed over, if another can take its place. Otherwise it need only show signs of life.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
-/// Otherwise it has this long for one call.
-const CALL_TIME_MAX: Duration = Duration::from_secs(120);
 /// How often the copies of a chunk are read, if each time one has to be replaced.
 const READS_MAX: usize = 3;
 
@@ -36,6 +34,7 @@ struct Check(Vec<Label>);
 
 impl Call for Check {
     const NAME: &'static str = "copies.check";
+    const ENDS_WITH_CALLER: bool = true;
     type Reply = Vec<Result<(), FileError>>;
 }
 
@@ -93,7 +92,7 @@ impl Uploads {
         let check = |at: usize, to| async move {
             let (addressee, request) =
                 (addressee(catalog, to), Check(calls[at].iter().map(|it| copies[*it].1).collect()));
-            node.persistently(to, || node.network.call(&addressee, &request, CALL_TIME_MAX)).await
+            node.persistently(to, || node.network.call_patiently(&addressee, &request, SILENCE_MAX)).await
         };
         let mut verdicts = vec![None; copies.len()];
         let take = |at: usize, reply: Result<Vec<_>, Error>| {

@@ -20,7 +20,7 @@ use super::senders::Sender;
 use super::staged::{File, Key, Sent, discard};
 use crate::{NewBatch, Uploads};
 
-const ASKING_TIME_MAX: Duration = Duration::from_secs(10);
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A node that has failed within this time is asked only once.
 const DOUBTED_FOR: Duration = Duration::from_secs(60);
 
@@ -33,7 +33,7 @@ pub struct Located {
     pub(super) sent: Sent,
     /// What each of several senders has sent.
     pub(super) parts: Vec<Sent>,
-    /// The names of the tokens that have sent the files.
+    /// The names of the tokens that have sent the files and their lists.
     pub(crate) tokens: BTreeSet<String>,
     /// For a sender that repeats its part of a saved release: its number, and that of all.
     pub(crate) repeated_part: Option<(u32, u32)>,
@@ -168,8 +168,9 @@ impl Uploads {
         let ask = |node: NodeId| async move {
             let to = addressee(catalog, node);
             // It has no answer while it cannot read the catalog, which shows nothing about its files.
-            let call =
-                || async { own.network.call(&to, look, ASKING_TIME_MAX).await?.ok_or(PeerError::TimedOut) };
+            let call = || async {
+                own.network.call_patiently(&to, look, SILENCE_MAX).await?.ok_or(PeerError::TimedOut)
+            };
             let reply = match own.since_failure(catalog, node).is_some_and(|it| it < DOUBTED_FOR) {
                 true => own.while_up(node, call()).await.ok().and_then(Result::ok),
                 false => own.persistently(node, call).await.ok(),
@@ -204,8 +205,13 @@ impl Uploads {
     }
 
     /// Finds the files of the `new` batch, or else what is still to be sent. The `sender` counts only once all its own files are there.
-    pub async fn locate(&self, new: &NewBatch, sender: Sender) -> Result<Result<Located, Awaited>, Error> {
+    pub async fn locate(
+        &self,
+        new: &NewBatch,
+        mut sender: Sender,
+    ) -> Result<Result<Located, Awaited>, Error> {
         let (name, _) = (Name::of(new), new.scope()?);
+        sender.token.clone_from(&new.intent.token);
         let catalog = self.node.catalog_with_batch(&name.id).await?;
         let holdings =
             self.look(&catalog, &name, About::Files(Some(sender.files.iter().cloned().collect()))).await;

@@ -25,6 +25,8 @@ pub struct Sender {
     pub(super) number: u32,
     pub(super) count: u32,
     pub(super) files: Vec<String>,
+    /// The name of its token.
+    pub(super) token: Option<String>,
     /// The same in each retry of one command.
     request: u64,
     at_ms: u64,
@@ -33,7 +35,7 @@ pub struct Sender {
 impl Sender {
     /// The one that names these `files` in a `request`.
     pub fn new(SenderNumber { number, count }: SenderNumber, files: Vec<String>, request: u64) -> Self {
-        Self { number, count, files, request, at_ms: now_ms() }
+        Self { number, count, files, token: None, request, at_ms: now_ms() }
     }
 
     fn list(&self) -> u64 {
@@ -68,13 +70,13 @@ impl Uploads {
         self.node.propose(InputCommand::Parts { release: id.to_owned(), change }.into()).await.map(drop)
     }
 
-    /// The lists of files that a `record` stands for. Each of the `nodes` in turn is asked for those that are still missing.
+    /// The senders that a `record` stands for, with their lists of files. Each of the `nodes` in turn is asked for those that are still missing.
     async fn lists(
         &self,
         catalog: &Catalog,
         (name, record): (&Name, &Parts),
         mut nodes: Vec<NodeId>,
-    ) -> BTreeMap<u32, Vec<String>> {
+    ) -> BTreeMap<u32, Sender> {
         let (mut lists, own) = (BTreeMap::new(), self.node.consensus.holder().map(|it| it.node));
         nodes.sort_by_key(|it| Some(*it) != own);
         for node in nodes {
@@ -86,9 +88,11 @@ impl Uploads {
             let holding = self.look_at((catalog, vec![node]), name, About::Lists(missing)).await;
             let told = holding.into_values().flat_map(|it| it.senders);
             let is_on_record = |it: &Sender| {
-                it.count == record.release.count && record.lists.get(&it.number) == Some(&it.list())
+                it.count == record.release.count
+                    && record.lists.get(&it.number) == Some(&it.list())
+                    && !it.token.as_ref().is_some_and(|it| catalog.is_revoked(it))
             };
-            lists.extend(told.filter(is_on_record).map(|it| (it.number, it.files)));
+            lists.extend(told.filter(is_on_record).map(|it| (it.number, it)));
         }
         lists
     }
@@ -101,10 +105,11 @@ impl Uploads {
         sender: &Sender,
     ) -> Result<Result<Located, (Vec<u32>, bool)>, Error> {
         let holdings = self.look(catalog, name, About::Files(None)).await;
-        let mut lists = self.lists(catalog, (name, record), holdings.keys().copied().collect()).await;
-        lists.insert(sender.number, sender.files.clone());
-        let all = Vec::from_iter(lists.values().flatten().cloned());
-        let (missing, located, sent) = find(&holdings, name.saved_key(catalog), &all)?;
+        let mut senders = self.lists(catalog, (name, record), holdings.keys().copied().collect()).await;
+        senders.insert(sender.number, sender.clone());
+        let lists = BTreeMap::from_iter(senders.iter().map(|(number, it)| (*number, &it.files)));
+        let all = Vec::from_iter(lists.values().copied().flatten().cloned());
+        let (missing, mut located, sent) = find(&holdings, name.saved_key(catalog), &all)?;
         let is_lost =
             |number: &u32| lists.get(number).is_none_or(|files| files.iter().any(|it| missing.contains(it)));
         let parts = Vec::from_iter((0..sender.count).filter(is_lost));
@@ -115,6 +120,7 @@ impl Uploads {
                 nodes.any(|(node, it)| it.health != Health::Gone && !holdings.contains_key(node)),
             )));
         }
+        located.tokens.extend(senders.values().filter_map(|it| it.token.clone()));
         let mut sent = sent.into_iter();
         let parts = lists.values().filter(|_| sender.count > 1).map(|it| sent.by_ref().take(it.len()).sum());
         Ok(Ok(Located { parts: parts.collect(), ..located }))

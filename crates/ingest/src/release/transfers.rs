@@ -186,7 +186,9 @@ impl Transfers {
         let ((addressee, room), other) = (self.others[to as usize].clone(), self.open.nodes[to as usize]);
         let effort = self.effort.clone();
         self.begin(&room, async move {
-            let reply = node.persistently(other, || node.network.call(&addressee, &call, SILENCE_MAX)).await;
+            let reply = node
+                .persistently(other, || node.network.call_patiently(&addressee, &call, SILENCE_MAX))
+                .await;
             effort.lock().is_cut |= reply.is_err() && node.consensus.local().is_up(other);
             reply
                 .map_err(elsewhere)?

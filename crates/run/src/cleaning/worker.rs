@@ -21,8 +21,8 @@ use tessera_store::{Id, Partition, Usage, guarded, with_own_scratch};
 
 use crate::{file_error, stage};
 
-/// Of one call, which is about one partition.
-const TIME_MAX: Duration = Duration::from_secs(3600);
+/// A call may take as long as it needs, while its node shows signs of life.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
 const FORGET_EVERY: Duration = Duration::from_secs(2);
 
 /// One partition of the closure.
@@ -92,7 +92,7 @@ pub(super) async fn call<C, T>(node: &Node, to: NodeId, request: &C) -> Result<T
 where
     C: Call<Reply = Result<T, String>>,
 {
-    node.call_while_up(to, request, TIME_MAX).await
+    node.call_while_up(to, request, SILENCE_MAX).await
 }
 
 struct Worker {
