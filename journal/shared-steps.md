@@ -49,7 +49,7 @@ These are the scripts that showed the bugs, with a build at `opt-level` 1, on on
 
 ## Wrong guesses, and what is left
 - The purge behind a link that loses large packets seemed to need a memory of time-outs. But the nodes that time out are the sound ones, which call the bad one. The probe for cuts now fills a packet of 9,000 bytes each way.
-  That purge still takes about two minutes, since each of its steps must first fail once.
+  That purge still takes a minute or two, since each of its steps must first fail once. A release beside such a node was saved after 78 s.
 - A cleaning's worker was blamed when the node that should keep its copy was full. So the worker now goes on to the next keeper.
 - **A comparison, a fold and a cleaning still begin again** when a node that has state for them fails. Only the staged files, which cost most, are kept. To keep more, each node's range of hashes would need a second copy.
 - The node that leads a release still lists all its chunks, as the catalog's record does, and makes one call for each 8 MiB of copies.
