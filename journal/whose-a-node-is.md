@@ -22,7 +22,7 @@ The function is run again from the start after each pass. That made the order of
 
 ## Shared, and by whom
 "Anything else leads to it by the last step" would have been simplest. But `:run :result :r` and `:tube :in :freezer` are such rows, so every new result would stop a night.
-So the function traces the path backwards, through the release and the latest version, until it begins at somebody who is not erased.
+So the function traces the path backwards, through the release, the latest version and the batches that wait for the next, until it begins at somebody who is not erased.
 
 "A path begins at it" shows that a node is a person of its own. But with the paths `^:patient` and `:address`, one begins at each visit that has a clinic's address. So that counts only against a node that no path has led to: an alias, or one that `--unclear erase` would take.
 That answer also takes no node that the cluster has already. Otherwise `:cem :knows :ben` would erase Cem in an unattended night, because of an answer that was given for a letter.
@@ -43,6 +43,6 @@ The lessons of 0.6 move into the filter when a write first asks it. The state ma
 ## What it costs
 - A release can be refused, and a night lost, until an admin has run one command. The earlier promise was that it never is.
 - A wrong link blocks its record until `--undo`. Other sources' values for that record are left out meanwhile, and reported. The release that corrects the link is refused, which tells the operator.
-- A release with leads needs the latest version, and gets 503 while that cannot be read. It also reads the unpurged edits of its graph once.
+- A release with leads needs the latest version, and gets 503 while that cannot be read. It also reads the unpurged edits of its graph once, and has the holders search the waiting batches once for each step.
 - The catalog gets a setting for each release and erased person with new records, of about 300 bytes and 16 for each record.
 - Blank nodes below erased records are new each night, and take about 230 bytes each on the node that judges.

@@ -18,6 +18,27 @@ where
     node.call_while_up(to, request, SILENCE_MAX).await
 }
 
+/// A call that is answered from the rows of one chunk.
+pub(crate) trait ReadsChunk<T>: Call<Reply = Result<T, String>> {
+    fn chunk(&self) -> tessera_catalog::Chunk;
+    /// It may take a while.
+    fn reply(self, rows: &tessera_rdf::Chunk) -> T;
+}
+
+/// Has this `node` answer such calls.
+pub(crate) fn serve<C: ReadsChunk<T>, T: Send + 'static>(node: &std::sync::Arc<Node>) {
+    let own = node.clone();
+    node.network.handle(move |call: C| {
+        let node = own.clone();
+        async move {
+            let bytes = node.read_chunk(call.chunk()).await.map_err(|it| it.to_string())?;
+            let reply = move || tessera_rdf::Chunk::decode(&bytes).map(|it| call.reply(&it));
+            let reply = tessera_node::priority::spawn_in_background(reply).await;
+            reply.map_err(|it| it.to_string())?.map_err(|it| it.to_string())
+        }
+    });
+}
+
 /// The nodes among which some tasks are shared. A task is a file and a number of rows, and `request` makes the call for the task
 /// at a position. The replies are in the order of the tasks.
 pub(crate) struct Holders<'a> {

@@ -15,7 +15,7 @@ use tessera_rdf::{Chunk, Kind};
 
 use crate::Uploads;
 use crate::filter::{Filter, Marks};
-use crate::holders::Holders;
+use crate::holders::{Holders, ReadsChunk, serve};
 
 /// One such term that some batch still has.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,16 +47,18 @@ impl Call for Find {
     type Reply = Result<Vec<LaterTerm>, String>;
 }
 
+impl ReadsChunk<Vec<LaterTerm>> for Find {
+    fn chunk(&self) -> tessera_catalog::Chunk {
+        self.chunk
+    }
+
+    fn reply(self, rows: &Chunk) -> Vec<LaterTerm> {
+        self.among(rows)
+    }
+}
+
 pub(crate) fn start(node: &Arc<Node>) {
-    let own = node.clone();
-    node.network.handle(move |find: Find| {
-        let node = own.clone();
-        async move {
-            let bytes = node.read_chunk(find.chunk).await.map_err(|it| it.to_string())?;
-            let found = spawn_in_background(move || Chunk::decode(&bytes).map(|it| find.among(&it)));
-            found.await.map_err(|it| it.to_string())?.map_err(|it| it.to_string())
-        }
-    });
+    serve::<Find, _>(node);
 }
 
 impl Find {

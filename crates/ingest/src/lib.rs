@@ -73,11 +73,12 @@ use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
 pub use self::release::{Body, Located, Sender};
 pub use self::shared::Uploads;
+pub use self::sieve::FindRows;
 pub use self::sources::is_linked;
 pub use self::spool::Spool;
 pub use self::turns::Turn;
 use self::turns::Turns;
-pub use self::upload::{FindRows, plain_file_refusal};
+pub use self::upload::plain_file_refusal;
 
 const ID_BYTES_MAX: usize = 255;
 /// An id may go on with an *ending*, which says whose it is: `~` and so many hexadecimal digits.
@@ -291,6 +292,7 @@ impl Uploads {
         node.spawn("erasures", erasures::keep_counting(uploads.clone()));
         fold::start(&uploads);
         later::start(node);
+        sieve::start(node);
         node.spawn("sealing", seal::keep_sealing(uploads.clone()));
         node.spawn("repacking", seal::keep_repacking(uploads.clone()));
         uploads

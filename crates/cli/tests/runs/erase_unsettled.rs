@@ -171,3 +171,18 @@ fn a_long_list_whose_cells_lie_in_many_chunks_takes_few_passes() {
         .count();
     assert!((7..20).contains(&passes), "{passes}");
 }
+
+#[test]
+fn the_earlier_releases_of_the_same_night_show_what_is_shared() {
+    for draft in ["", "&draft=night"] {
+        let cluster = without_ben(&[":address"], ":ben :age 1 . :home :street 'kept' .", &[]);
+        let send = |id: &str, text: &str| {
+            let (target, text) =
+                (format!("/batches/{id}&replace=true{draft}"), format!("PREFIX : <x:> {text}"));
+            retried(|| cluster.send(0, "PUT", &target, "text/turtle", &text)).status
+        };
+        let ward = || send("ward?graph=x:ward", ":ben :address :home . :home :street 'kept' . :a :b :c .");
+        assert_eq!([send("in?graph=x:registry", ":cem :address :home ."), ward()], [201, 409]);
+        assert_eq!([send("out?graph=x:registry", ":cem :address :flat ."), ward()], [201, 201]);
+    }
+}

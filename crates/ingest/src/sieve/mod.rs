@@ -6,6 +6,7 @@
 //!
 //! A row also goes if a purge has left a [mask](crate::masks) of it. What is left does not depend on the order of the rows, or on their chunks.
 
+mod beside;
 mod corrections;
 mod refusal;
 mod rows;
@@ -22,6 +23,8 @@ use tessera_rdf::{Chunk, ChunkBuilder};
 use tessera_writes::Masks;
 use tessera_writes::belonging::{Going, Samples, Wants, going_in};
 
+pub use self::beside::FindRows;
+pub(crate) use self::beside::{Beside, start};
 pub(crate) use self::corrections::Corrections;
 pub(crate) use self::refusal::{edit_refusal, unsettled_refusal};
 use crate::filter::View;

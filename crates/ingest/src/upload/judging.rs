@@ -1,4 +1,4 @@
-//! Judges the leads of the [sieve](crate::sieve), once all rows of a write have come, beside what the latest version has around them.
+//! Judges the leads of the [sieve](crate::sieve), once all rows of a write have come, beside what the cluster has around them.
 //!
 //! A release loses what is an erased person's, and its commit blocks the new records. It is refused if a node is unsettled. An edit is
 //! refused wherever a release would lose rows, block something, or be refused.
@@ -7,24 +7,18 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::BoxFuture;
 use tessera_node::Error;
-use tessera_rdf::erasure::RowPattern;
 use tessera_rdf::{Chunk, Kind, UNNAMED_GRAPH};
 use tessera_writes::belonging::{Asker, Belonging, Class, Doubt, Going, Origin, Verdict, Wants};
 use tokio::task::spawn_blocking;
 
 use super::UploadState;
 use crate::filter::Scope;
-use crate::sieve::{Corrections, Pass, Sieve, edit_refusal, unsettled_refusal};
+use crate::sieve::{Beside, Corrections, Pass, Sieve, edit_refusal, unsettled_refusal};
 use crate::{Graphs, NewBatch, Uploads};
 
 /// A write that needs more passes than this probably has a long list of blank nodes, whose cells lie in many chunks.
 const DEPTH_MAX: usize = 6;
-
-/// Gives the asserted rows of the latest version that match some patterns: those that the heads of their graphs have, and the others.
-pub type FindRows =
-    Box<dyn Fn(Vec<RowPattern>) -> BoxFuture<'static, Result<[Chunk; 2], Error>> + Send + Sync>;
 
 /// What matters here of a release's request.
 #[derive(Clone)]
@@ -55,9 +49,9 @@ pub(crate) struct Judging(Option<Box<Rounds>>);
 #[derive(Default)]
 struct Rounds {
     belonging: Belonging,
-    /// What the write has been asked for, and what the latest version has.
+    /// What the write has been asked for, and what the cluster has.
     asked: [Wants; 2],
-    /// The blank nodes that the latest version has given. It has none of the write's.
+    /// The blank nodes that the cluster has given. It has none of the write's.
     labels: HashSet<Vec<u8>>,
     /// The IRIs of those that have had leads.
     graphs: BTreeSet<String>,
@@ -73,7 +67,7 @@ struct Rounds {
 /// What comes after a round.
 enum Next {
     Pass(Pass),
-    Look(Vec<RowPattern>),
+    Look(Wants),
     End(Outcome),
 }
 
@@ -102,7 +96,7 @@ impl Uploads {
         judging: &mut Judging,
     ) -> Result<Option<Pass>, Error> {
         let Some(sieve) = state.sieve().cloned() else { return Ok(None) };
-        let (mut leads, mut beside) = (sieve.take_leads(), <[Chunk; 2]>::default());
+        let (mut leads, mut beside) = (sieve.take_leads(), Beside::new());
         let mut rounds = match judging.0.take() {
             Some(rounds) if rounds.has_ended => return Ok(None),
             Some(rounds) => rounds,
@@ -120,7 +114,9 @@ impl Uploads {
                 .map_err(Error::internal)?;
             match next? {
                 Next::Pass(pass) => break Some(pass),
-                Next::Look(patterns) => beside = (self.find_rows)(patterns).await?,
+                Next::Look(wants) => {
+                    beside = Box::pin(self.rows_beside(wants, state.draft.as_deref())).await?
+                }
                 Next::End(Outcome { refusal: Some(refusal), .. }) => {
                     state.has_blocked_term.store(true, Relaxed);
                     if state.judged.is_none() {
@@ -158,19 +154,21 @@ impl Uploads {
 
 impl Rounds {
     /// Takes further `leads` of the write, and rows that are `beside` it.
-    fn go_on(&mut self, context: &Context, (leads, beside): (Vec<Chunk>, [Chunk; 2])) -> Result<Next, Error> {
+    fn go_on(&mut self, context: &Context, (leads, beside): (Vec<Chunk>, Beside)) -> Result<Next, Error> {
         for rows in self.corrections.unmasked(leads) {
             self.graphs.extend(rows.changes().map(|it| rows.graph_iri(it.1).into_owned()));
             self.belonging.add(&rows, |_| Some(Origin::Write));
         }
         let ends_edits = context.release.as_ref().is_some_and(|it| !it.keeps_edits);
-        for (rows, goes) in beside.iter().zip([true, ends_edits]) {
+        for (rows, is_released) in beside {
             self.labels
                 .extend(rows.terms.iter().filter(|it| Kind::of(it) == Kind::Blank).map(<[u8]>::to_vec));
-            self.belonging.add(rows, |graph| match goes && self.replaced.contains(graph) {
-                true => (!self.is_head_unsettled).then_some(Origin::Replaced),
-                // A refusal must not tell a confined sender what other graphs have.
-                false => context.writable.has(Some(graph)).then_some(Origin::Beside),
+            self.belonging.add(&rows, |graph| {
+                match (is_released || ends_edits) && self.replaced.contains(graph) {
+                    true => (!self.is_head_unsettled).then_some(Origin::Replaced),
+                    // A refusal must not tell a confined sender what other graphs have.
+                    false => context.writable.has(Some(graph)).then_some(Origin::Beside),
+                }
             });
         }
         context.sieve.check_size(self.belonging.bytes())?;
@@ -184,11 +182,7 @@ impl Rounds {
         let others = verdict
             .wants
             .beyond(&mut self.asked[1], |it| Kind::of(it) != Kind::Blank || self.labels.contains(it));
-        Ok(if others.is_empty() {
-            Next::End(self.outcome(context, &verdict))
-        } else {
-            Next::Look(others.patterns())
-        })
+        Ok(if others.is_empty() { Next::End(self.outcome(context, &verdict)) } else { Next::Look(others) })
     }
 
     fn outcome(&self, context: &Context, Verdict { theirs, unsettled, .. }: &Verdict<'_>) -> Outcome {

@@ -25,7 +25,6 @@ use tessera_rdf::{Chunk, Opening, Piece};
 use tessera_writes::Survivors;
 use tokio::sync::OnceCell;
 
-pub use self::judging::FindRows;
 use self::judging::Judged;
 pub(crate) use self::judging::Judging;
 use self::meaning::Meaning;

@@ -14,9 +14,9 @@ const TERM_BYTES: usize = 96;
 pub enum Origin {
     /// In the write that is judged, or in the version that an erasure searches.
     Write,
-    /// In the latest version, where it stays unless the write deletes it.
+    /// In the cluster, where it stays unless the write deletes it, or a later row beside it.
     Beside,
-    /// In the latest version, in a graph that the write replaces. It shows only that its subject is not new.
+    /// In the cluster, in a graph that the write replaces. It shows only that its subject is not new.
     Replaced,
 }
 
@@ -26,7 +26,7 @@ pub struct Belonging {
     terms: Interner,
     /// Each triple with its graph.
     rows: HashMap<[u32; 4], Origin>,
-    /// The subjects of the rows of the latest version.
+    /// The subjects of the rows that the cluster has.
     old: HashSet<u32>,
     deleted: HashSet<[u32; 4]>,
 }
@@ -44,7 +44,11 @@ impl Belonging {
                     added.insert(quad, origin);
                 } else {
                     added.remove(&quad);
-                    self.deleted.insert(quad);
+                    match origin {
+                        Origin::Write => _ = self.deleted.insert(quad),
+                        _ if self.rows.get(&quad) == Some(&Origin::Beside) => _ = self.rows.remove(&quad),
+                        _ => {}
+                    }
                 }
             }
         }
@@ -81,7 +85,7 @@ pub(super) struct Graph<'a> {
     pub terms: &'a Terms,
     /// By their subjects, and by their objects.
     sorted: [Vec<[u32; 3]>; 2],
-    /// The terms that the latest version has a row about.
+    /// The terms that the cluster has a row about.
     pub old: &'a HashSet<u32>,
 }
 
