@@ -17,7 +17,7 @@ Only the chosen designs below were built. The others were dropped on paper.
 | **Gather the few rows that matter, and judge those in memory** | Chosen. The function is pure, and says which rows it still wants. A release answers with a pass over its chunks, and a version with look-ups. |
 
 At first sight a row between two known nodes is dropped and forgotten. 0.6 kept three entries for it, which is what filled the memory.
-A hub gives at most 64 rows for each predicate, since one stranger shows that it is shared.
+A hub gives at most 64 rows for each predicate, since one stranger shows that it is shared. At first that was all, and the person's own 64 links to a shared node could hide the stranger's. Now a full sample that shows nothing is asked for again, eight times as large.
 The function is run again from the start after each pass. That made the order of the rows irrelevant for free, and the random test of hospitals passed at its first run.
 
 ## Shared, and by whom
@@ -45,4 +45,18 @@ The lessons of 0.6 move into the filter when a write first asks it. The state ma
 - A wrong link blocks its record until `--undo`. Other sources' values for that record are left out meanwhile, and reported. The release that corrects the link is refused, which tells the operator.
 - A release with leads needs the latest version, and gets 503 while that cannot be read. It also reads the unpurged edits of its graph once, and has the holders search the waiting batches once for each step.
 - The catalog gets a setting for each release and erased person with new records, of about 300 bytes and 16 for each record.
-- Blank nodes below erased records are new each night, and take about 230 bytes each on the node that judges.
+- Blank nodes below erased records are new each night, and take about 230 bytes each on the node that judges. So their number is [still limited](../docs/known-issues.md#erasing).
+  The mend is to judge each file's structures where they lie, sorted by their roots. It was not built.
+
+CPU seconds of one node for a dump of 945,000 rows of others, two thirds of which are steps or have blank nodes. One run each, in a build for testing, on a busy machine:
+
+| the filter has | and the dump has | |
+|---|---|---|
+| nothing | | 1.25 |
+| 18 people | none of them | 1.6 |
+| the same | one, with 1,500 visits and 15,000 blank results | 3.0 |
+| the same | all, in 567,000 further rows | 9.3, and 12.7 while the visits were new |
+
+## What it cannot tell
+A curator's correction of a *blank* record's link is not seen, since the release has other labels until it has been compared, which comes after the filter. That is an [open bug](../docs/known-issues.md#erasing), which 0.6 had too.
+To refuse whenever a correction has cut *some* blank node from the person would stop every night of a source in which the person's address was ever replaced. The mend is to ask the memory of corrected structures before the person's link is dropped.

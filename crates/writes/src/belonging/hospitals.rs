@@ -254,3 +254,27 @@ fn a_wrong_or_shared_link_stops_the_release_or_costs_nobody_else_a_row() {
         }
     }
 }
+
+#[test]
+fn one_stranger_is_found_among_any_number_of_other_links() {
+    let many = |text: &'static str| {
+        (0..700).flat_map(move |it| Vec::from_iter(text.replace('#', &it.to_string()).split(" . ").map(row)))
+    };
+    for (rows, strangers) in [
+        (many(":test# :patient :p0 . :test# :unit _:shared"), ":theirs :unit _:shared . _:shared :says 1"),
+        (
+            many(":visit :patient :p0 . :visit :result :r . :run# :result :r"),
+            ":far :result :r . :far :patient :p4",
+        ),
+    ] {
+        let rows = Vec::from_iter(rows.chain(strangers.split(" . ").map(row)));
+        for seed in 0..5 {
+            assert!(
+                Cluster::new(seed, None).release(rows.clone(), &[]).is_err_and(|it| it.len() == 1),
+                "{strangers}"
+            );
+        }
+        let left = Cluster::new(0, Some(Answer::Keep)).erase(&rows);
+        assert!(strangers.split(" . ").all(|it| left.contains(&row(it))), "{strangers}");
+    }
+}

@@ -6,7 +6,9 @@ use hashbrown::HashSet;
 
 use super::spreading::{Barriers, Case, Role, Spread};
 use super::wants::Need;
-use super::{Answer, Asker, Belonging, Class, Doubt, Finding, Known, Unsettled, Verdict, Wants, is_literal};
+use super::{
+    Answer, Asker, Belonging, Class, Doubt, Finding, Known, Unsettled, Verdict, Wants, is_blank, is_literal,
+};
 
 impl Belonging {
     /// Says whose the nodes of its rows are.
@@ -25,7 +27,7 @@ impl Belonging {
         Verdict {
             theirs: case.theirs(&spread, &barriers),
             unsettled: case.unsettled(&spread, &barriers),
-            wants: case.wants(&spread),
+            wants: case.wants(&spread, &barriers),
         }
     }
 }
@@ -133,14 +135,23 @@ impl<'a> Case<'a> {
         all
     }
 
-    fn wants(&self, spread: &Spread) -> Wants {
+    fn wants(&self, spread: &Spread, barriers: &Barriers) -> Wants {
         let (mut wants, mut traced, mut behind) = (Wants::along(&self.steps), HashSet::new(), Vec::new());
         let text = |at| self.graph.text(at);
+        // None of those has shown the node to be somebody else's, but they may have filled a sample.
+        let rows_to = |node: u32| {
+            let leads_to_it = |row: &[u32; 3]| {
+                (row[2] == node && is_blank(text(node))) || self.steps_of(*row).any(|it| it.1[1] == node)
+            };
+            self.graph.around(node).filter(leads_to_it).count()
+        };
         for &(node, role, _) in &spread.held {
+            let is_open = role != Role::Person && !barriers.contains_key(&(node, role.class()));
             if self.asker == Asker::Erasure || !self.is_known(node, role.class()) {
-                wants.add(text(node), if role == Role::Person { Need::EVERY } else { Need::ONWARD });
+                let need = if role == Role::Person { Need::EVERY } else { Need::ONWARD };
+                wants.add(text(node), if is_open { need.over(rows_to(node)) } else { need });
             }
-            behind.extend((role != Role::Person).then_some(node));
+            behind.extend(is_open.then_some(node));
         }
         // A step that leads to one of theirs may be the end of somebody else's path.
         while let Some(node) = behind.pop() {
@@ -149,14 +160,15 @@ impl<'a> Case<'a> {
                 .filter(|(step, [_, to])| *to == node && self.steps.before(*step).any(|it| it.is_some()));
             for from in later.map(|(_, [from, _])| from).chain(self.aliases(node).map(|it| it.0)) {
                 if !spread.has(from) && traced.insert(from) {
-                    wants.add(text(from), Need::LINKS);
+                    wants.add(text(from), Need::LINKS.over(rows_to(from)));
                     behind.push(from);
                 }
             }
         }
         for (&(node, _), &[subject, predicate, _]) in &spread.linked {
             for name in self.aliases(node).map(|it| it.0).chain([node]).filter(|it| !spread.is_person(*it)) {
-                wants.add(text(name), Need::SAMPLES);
+                let going = self.graph.around(name).filter(|it| !spread.stays(*it)).count();
+                wants.add(text(name), Need::SAMPLES.over(going));
                 if subject != node {
                     wants.add_claim(text(predicate), text(name));
                 }

@@ -11,12 +11,12 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 use super::steps::Steps;
 use super::{Class, Finding, SAME_AS, is_blank, is_literal, stopping_term};
 
-/// A hub has millions of rows, of which a few tell that it is somebody else's.
-const SAMPLES_MAX: usize = 64;
+/// A hub has millions of rows, of which a few tell that it is somebody else's. If a full sample does not, eight times as many are wanted.
+const FIRST_SAMPLES: usize = 64;
 
-/// Which rows of a node are wanted.
+/// Which rows of a node are wanted. Each bit beyond the fourth enlarges its samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Need(u8);
+pub(super) struct Need(u16);
 
 impl Need {
     /// Its equalities, and samples of its steps and of its links with blank nodes.
@@ -26,6 +26,18 @@ impl Need {
     /// Its links, and samples of each other predicate.
     pub const SAMPLES: Self = Self(1 | 4);
     pub const EVERY: Self = Self(1 | 2 | 4 | 8);
+
+    /// The same with samples that have more than so many `rows`.
+    pub fn over(mut self, rows: usize) -> Self {
+        while self.samples() <= rows {
+            self.0 |= (self.0 & !15) << 1 | 16;
+        }
+        self
+    }
+
+    fn samples(self) -> usize {
+        FIRST_SAMPLES << (3 * (self.0 >> 4).count_ones())
+    }
 
     fn has(self, other: Self) -> bool {
         self.0 & other.0 == other.0
@@ -72,9 +84,9 @@ pub struct Wants {
     claims: BTreeSet<[Vec<u8>; 2]>,
 }
 
-/// How many rows have been [picked](Wants::pick) of each node, place and predicate.
+/// The hashes of the rows that have been [picked](Wants::pick), for each node, place and predicate.
 #[derive(Default)]
-pub struct Samples(HashMap<(u128, usize, u128), usize>);
+pub struct Samples(HashMap<(u128, usize, u128), HashSet<u128>>);
 
 impl Wants {
     pub(super) fn along(steps: &Steps) -> Self {
@@ -132,7 +144,7 @@ impl Wants {
 
     /// For a holder that has an index. The patterns may match further rows, which do no harm.
     pub fn patterns(&self) -> Vec<RowPattern> {
-        let (mut all, few) = (Vec::new(), Some(SAMPLES_MAX));
+        let mut all = Vec::new();
         let mut add = |node: &[u8], place: usize, predicate: Option<&[u8]>, limit| {
             let mut pattern = [None, predicate.map(<[u8]>::to_vec), None];
             pattern[place] = Some(node.to_vec());
@@ -140,11 +152,12 @@ impl Wants {
         };
         for node in self.terms.iter() {
             let need = self.nodes.get(node).unwrap_or_default();
-            if need != Need::LINKS {
+            let few = Some(need.samples());
+            if need.has(Need::ONWARD) || need.has(Need::SAMPLES) {
                 add(node, 0, None, few.filter(|_| !need.has(Need::ONWARD)));
             }
             if need.has(Need::SAMPLES) || is_blank(node) {
-                add(node, 2, None, few.filter(|_| need != Need::EVERY));
+                add(node, 2, None, few.filter(|_| !need.has(Need::EVERY)));
             }
             for place in [0, 2].into_iter().filter(|it| *it == 2 || !need.has(Need::ONWARD)) {
                 add(node, place, Some(SAME_AS), None);
@@ -155,6 +168,7 @@ impl Wants {
             }
         }
         for [end, predicate] in &self.claims {
+            let few = self.nodes.get(end).map(Need::samples);
             add(end, 2, Some(predicate), few);
             CLASS_SIGNS.iter().for_each(|(sign, _)| add(end, 0, Some(sign), few));
         }
@@ -192,13 +206,14 @@ impl Wants {
                     let (need, to_blank) = (needs[row[place] as usize], is_blank(text(row[2])));
                     let leads_on =
                         steps_of(row[1]).any(|it| it.1 == (place == 2)) || (to_blank && place == 0);
-                    if need == Need::EVERY || text(row[1]) == SAME_AS || (need.has(Need::ONWARD) && leads_on)
+                    if need.has(Need::EVERY)
+                        || text(row[1]) == SAME_AS
+                        || (need.has(Need::ONWARD) && leads_on)
                     {
                         return true;
                     }
                     let is_sampled = need.has(Need::SAMPLES) || to_blank || steps.contains_key(&row[1]);
-                    is_sampled
-                        && (action != Action::Add || samples.take(text(row[place]), place, text(row[1])))
+                    is_sampled && (action != Action::Add || samples.take(row.map(text), place, need))
                 };
                 if [0, 2].into_iter().any(|it| needs[row[it] as usize] != Need::default() && is_wanted(it)) {
                     picked.push(action, chunk.graph(graph), row.map(text));
@@ -226,10 +241,9 @@ fn go_along(mut links: Vec<[u32; 2]>, needs: &mut [Need]) {
 }
 
 impl Samples {
-    fn take(&mut self, node: &[u8], place: usize, predicate: &[u8]) -> bool {
-        let count = self.0.entry((xxh3_128(node), place, xxh3_128(predicate))).or_default();
-        *count += 1;
-        *count <= SAMPLES_MAX
+    fn take(&mut self, row: [&[u8]; 3], place: usize, need: Need) -> bool {
+        let taken = self.0.entry((xxh3_128(row[place]), place, xxh3_128(row[1]))).or_default();
+        taken.len() < need.samples() && taken.insert(xxh3_128(row[2 - place]))
     }
 }
 
