@@ -220,12 +220,12 @@ paths:
     delete:
       x-confined: [graphs, datasets]
       summary: Retire a correction
-      description: It withdraws the batch.
+      description: It withdraws the batch, also after a purge. What the purge has erased comes back with the next release.
       security: [token: [write]]
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: The batch is no correction. }
-        "409": { $ref: "#/components/responses/Problem", description: "It also edits a graph that has no source, or a purge has made it final." }
+        "409": { $ref: "#/components/responses/Problem", description: "It also edits a graph that has no source, or a purge is under way, or since a purge it can be retired only outside a draft." }
         default: { $ref: "#/components/responses/Problem" }
   /holdings:
     parameters: [$ref: "#/components/parameters/Draft"]
@@ -1376,7 +1376,7 @@ components:
     Name: { name: name, in: path, required: true, schema: { type: string } }
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
     BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }
-    Reason: { name: Tessera-Reason, in: header, schema: { type: string }, description: "Why the edit is made: up to 1,000 bytes of UTF-8, percent-encoded. The list of corrections shows it, until a purge erases it." }
+    Reason: { name: Tessera-Reason, in: header, schema: { type: string }, description: "Why the edit is made: up to 1,000 bytes of UTF-8, percent-encoded. The list of corrections shows it, unless an erasure touches it." }
     Turn: { name: Tessera-Turn, in: header, schema: { type: string }, description: "A new answer of GET /admin/turn. The request gets 503 once an operator's request of a later turn has come, or the leader has changed." }
     LastCancellation: { name: Tessera-Last-Cancellation, in: header, schema: { type: integer }, description: "What GET /runs/last-cancellation answered before the first try. The request gets 409 rather than start again what has been cancelled since. Purges and updates take it too." }
     IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, by its ETag or as in \"7\", that must lack no batch or withdrawal." }

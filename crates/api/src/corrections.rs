@@ -11,7 +11,7 @@ pub enum CorrectionState {
     Agreed,
     /// The head still has what it masks, or lacks what it adds.
     Applies,
-    /// The head has replaced a masked value by a third.
+    /// The head has replaced a masked value by a third, or had agreed and no longer does.
     Conflict,
 }
 
@@ -46,7 +46,7 @@ impl StateCounts {
 pub struct CorrectedRow {
     /// The IRI of its graph.
     pub graph: String,
-    /// As N-Triples writes the terms.
+    /// As N-Triples writes the terms. One that a purge has erased is [`CorrectedRow::PURGED`].
     pub triple: [String; 3],
     /// Whether it is added, or else masked.
     pub adds: bool,
@@ -65,7 +65,7 @@ pub struct Correction {
     pub sender: String,
     /// When, in Unix time.
     pub saved_ms: u64,
-    /// Why, if the sender has said so since the last purge.
+    /// Why, if the sender has said so, and no erasure has touched it.
     pub reason: Option<String>,
     /// That of its worst row.
     pub state: CorrectionState,
@@ -73,7 +73,7 @@ pub struct Correction {
     pub graphs: std::collections::BTreeSet<String>,
     /// Its rows, by their states.
     pub counts: StateCounts,
-    /// How many further masks a purge has left only as hashes. They apply.
+    /// How many further masks a purge has left only as hashes. Those in conflict are among the rows.
     pub purged_masks: u64,
     /// Some of its rows, the worst first.
     pub rows: Vec<CorrectedRow>,
@@ -97,6 +97,11 @@ pub struct NewConflicts {
     pub examples: Vec<(String, CorrectedRow)>,
 }
 
+impl CorrectedRow {
+    /// Stands for a term of a purged mask.
+    pub const PURGED: &str = "<urn:tessera:purged>";
+}
+
 impl std::fmt::Display for CorrectedRow {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let verb = if self.adds { "adds" } else { "deletes" };
@@ -107,7 +112,7 @@ impl std::fmt::Display for CorrectedRow {
             }
             Some(rival) => write!(formatter, ", where the source now has {}", rival.join(" ")),
             None if self.state == CorrectionState::Conflict => {
-                write!(formatter, ", whose structure has changed")
+                write!(formatter, ", to which the source had agreed, but no longer does")
             }
             None => Ok(()),
         }

@@ -11,6 +11,7 @@ mod drafts;
 mod expectation;
 mod forks;
 mod names;
+mod notes;
 mod owning;
 mod patterns;
 mod prefixes;
@@ -36,6 +37,7 @@ pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft, Seen
 pub use expectation::Expectation;
 pub use forks::{DraftIds, Link, Overruled, PastPlace, VersionVector, first_after_fork};
 pub use names::check_name;
+pub use notes::{Hook, Notes, Slot};
 pub use owning::{OwningPath, OwningStep};
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;

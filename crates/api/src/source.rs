@@ -63,11 +63,11 @@ pub struct Traces {
     pub numbers_by_graph: bool,
     /// If it was sent to a draft, the sequence of the last live batch at that time, or 1 if there was none. Release 0.4 did not record it.
     pub drafted_after: Option<std::num::NonZeroU64>,
-    /// Why it was sent, in its sender's words. A purge erases that.
+    /// Why it was sent, in its sender's words. A purge erases that, unless it [keeps it](Self::keeps_reason).
     pub reason: Option<String>,
     /// If it was sent to a draft, what that draft had seen. Release 0.5 did not record it.
     pub seen: Option<Box<crate::Seen>>,
-    /// If it is an edit that a purge has rewritten, what it masks in the graphs of sources.
+    /// If it is an edit that a purge has rewritten, what it masks in the graphs of sources. Also all else that is remembered for corrections.
     pub masks: Vec<HashedMasks>,
     /// If it is the base of its source: what the states of corrections need to know of the releases beneath it, as sorted hashes.
     pub ages: std::sync::Arc<[u64]>,
@@ -150,6 +150,8 @@ pub struct HashedMasks {
     pub has_erased: bool,
     /// The ids of the purged corrections that have a masked row back in a changed structure from this release on, or no longer.
     pub conflicts: Vec<(String, bool)>,
+    /// Release 0.6 took none.
+    pub notes: Option<std::sync::Arc<crate::Notes>>,
 }
 
 impl HashedMasks {

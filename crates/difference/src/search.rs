@@ -12,6 +12,7 @@ use crate::bits::Bits;
 use crate::form::{labels, lasting_hasher, unlabelled};
 use crate::hashed::is_blank;
 use crate::share::with_action;
+use crate::structures::ROW_BYTES;
 use crate::{Age, Entry, Hasher, Part};
 
 /// Some blank nodes, by hashes that records have. A false match only has a structure looked at.
@@ -84,12 +85,19 @@ pub struct Search {
     part: Part,
     /// That of the picked rows.
     action: Action,
+    /// A larger structure pairs with none, so it is never found.
+    rows_max: usize,
 }
 
 impl Search {
     /// It has the same memory as a [`Part`].
     pub fn new(folder: &Path, memory_bytes: usize) -> Self {
-        Self { hasher: lasting_hasher(), part: Part::new(folder, memory_bytes), action: Action::Add }
+        Self {
+            hasher: lasting_hasher(),
+            part: Part::new(folder, memory_bytes),
+            action: Action::Add,
+            rows_max: memory_bytes / ROW_BYTES,
+        }
     }
 
     /// Adds a chunk of a head. The structures of the terms at the `sought` positions will be found, unless they are dead.
@@ -149,11 +157,28 @@ impl Search {
                 _ = *count <= shapes[&entry.key] && roots.insert(entry.place() as usize);
             }
         }
-        for (number, kept) in part.chunks.iter().enumerate() {
-            let (nodes, mut found, chunk) =
-                (Bits(part.read(kept.nodes)?), Bits::default(), part.open(number)?);
-            for (position, root) in nodes.iter().zip(part.read::<u32>(part.roots[number])?) {
-                _ = roots.has(root as usize) && found.insert(position);
+        // The positions of their nodes in a chunk, each with its root.
+        let nodes_in = |number: usize| {
+            let nodes = Bits(part.read(part.chunks[number].nodes)?);
+            let all = nodes.iter().zip(part.read::<u32>(part.roots[number])?);
+            io::Result::Ok(Vec::from_iter(all.filter(|it| roots.has(it.1 as usize))))
+        };
+        let mut sizes = HashMap::<u32, usize>::new();
+        for number in (0..part.chunks.len()).filter(|_| part.rows() > self.rows_max as u64) {
+            let nodes = HashMap::<_, _>::from_iter(nodes_in(number)?);
+            let count = |row: [u32; 3]| {
+                let root = nodes.get(&(row[0] as usize)).or(nodes.get(&(row[2] as usize)));
+                root.into_iter().for_each(|root| *sizes.entry(*root).or_default() += 1);
+                false
+            };
+            if !nodes.is_empty() {
+                part.open(number)?.select(count)?;
+            }
+        }
+        for number in 0..part.chunks.len() {
+            let (mut found, chunk) = (Bits::default(), part.open(number)?);
+            for (position, root) in nodes_in(number)? {
+                _ = sizes.get(&root).is_none_or(|it| *it <= self.rows_max) && found.insert(position);
             }
             let is_found = |row: [u32; 3]| found.has(row[0] as usize) || found.has(row[2] as usize);
             if !found.0.is_empty() {
@@ -163,4 +188,18 @@ impl Search {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_structure_that_is_too_large_to_pair_is_not_found() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut search = Search::new(folder.path(), 4096 * ROW_BYTES);
+    for (label, rows) in [("_:large", 0..3000), ("_:small", 0..10), ("_:large", 3000..6000)] {
+        let values = Vec::from_iter(rows.map(|it| format!("\"{it}\"")));
+        let chunk =
+            crate::form::chunk_of(values.iter().map(|it| (None, [label, "<x:has>", it].map(str::as_bytes))));
+        let sought = Vec::from_iter(0..chunk.terms.len() as u32);
+        search.push(chunk, Age::NEW, sought).unwrap();
+    }
+    assert_eq!(search.finish().unwrap().iter().map(|it| it.triples.len()).sum::<usize>(), 10);
 }

@@ -20,7 +20,7 @@ use crate::hashed::BlankRows;
 use crate::shapes::{NO_NODE, Row, Shape, shapes};
 
 /// What shaping takes at most for a row, in a structure that is all cycles.
-const ROW_BYTES: usize = 256;
+pub(crate) const ROW_BYTES: usize = 256;
 /// Structures that span chunks are shaped together until they have so many rows.
 const ROWS_AT_ONCE: usize = 1 << 13;
 

@@ -181,6 +181,17 @@ async fn withdraw(
     caller.check_withdrawal(node, draft.name(), &batch).await?;
     let catalog = node.catalog_with_batch(&batch).await?;
     let view = catalog.clone().with_draft(draft.name());
+    if let Ok(purged) = view.batch(&batch)
+        && purged.is_retirable(&batch)
+        && purged.withdrawn.is_none()
+        && !view.is_batch_lost(purged)
+    {
+        // That would promise the deleted rows back. Only `/corrections` ends such a batch.
+        return Err(tessera_node::Error::from(tessera_catalog::Refusal::Purged(
+            caller.shown_id(&batch).to_owned(),
+        ))
+        .into());
+    }
     let mut along = Vec::new();
     if view.inputs.batches().contains_key(&batch) {
         uploads.check_is_head(&catalog, draft.name(), &batch).boxed().await?;

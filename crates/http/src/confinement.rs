@@ -66,6 +66,17 @@ impl Caller {
         Ok(!(is_unsure && self.writes_unseen()) && self.readable.has_all_of(node, batch).await?)
     }
 
+    /// If a release has lost rows to purged corrections in a graph that it may not read: how many, and what else was left out.
+    pub fn unseen_masks(
+        &self,
+        release: &tessera_api::Source,
+    ) -> Option<(u64, Option<tessera_api::Filtered>)> {
+        let all =
+            *release.traces.filtered.as_deref().filter(|_| !self.readable.has(release.graph.as_deref()))?;
+        let others = tessera_api::Filtered { triples: all.triples - all.masked, masked: 0, ..all };
+        Some((all.masked, Some(others).filter(|it| it.triples > 0)))
+    }
+
     /// What it is shown of a batch in a list. Of one that it does not know, that is nothing.
     pub fn view_of(&self, mut listed: ListedBatch, sequences: &Sequences) -> ListedBatch {
         if !self.knows(&listed.source) {
@@ -81,6 +92,9 @@ impl Caller {
             (purged.triples_left, listed.bytes) = (purged.triples_sent, 0);
         }
         listed.batch.batch = self.shown_id(&listed.batch.batch).to_owned();
+        let masked = self.unseen_masks(&listed.source).map_or(0, |it| it.0);
+        listed.batch.triples += masked;
+        listed.source.delivery.iter_mut().flat_map(|it| &mut it.rows).for_each(|rows| *rows += masked);
         let is_its_own = self.datasets.is_none() || self.has_sent(&listed.source);
         if let Some(delivery) = &mut listed.source.delivery {
             delivery.release =

@@ -2,6 +2,7 @@
 //!
 //! A correction shows what has been deleted, so a caller sees only those of the batches that it knows, in the graphs that it may read and change.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -145,15 +146,11 @@ async fn retire(
     if batch.is_in_draft() || batch.version > catalog.latest().version {
         return Err(Problem::conflict(format!("no version has batch {shown} yet: withdraw it")));
     }
-    if batch.withdrawn.is_none() && batch.purged.is_some() {
-        return Err(Problem::conflict(format!(
-            "a purge has made batch {shown} final. Send the opposite edit, or end all corrections of its graph with `ingest --replace --again`"
-        )));
-    } else if batch.withdrawn.is_none() {
+    if batch.withdrawn.is_none() {
         let (reader, sources) = (reads.versions.open(None).await?, uploads.sources(&catalog, None).await?);
         let graphs = match batch.band(&id) {
-            Band::Edit if !batch.source.traces.is_plain && !batch.is_erasure(&id) => {
-                reads.versions.graphs_edited_by(&reader, &id).await?
+            Band::Edit if !batch.is_erasure(&id) => {
+                reads.versions.graphs_edited_by(&reader, &id, &sources).await?
             }
             _ => Default::default(),
         };
@@ -164,8 +161,11 @@ async fn retire(
         }
         if graphs.iter().any(|it| sources.head(it).is_none()) {
             return Err(Problem::conflict(format!(
-                "batch {shown} also edits a graph that has no source. To undo that too, withdraw the batch. Or else send the opposite edit"
+                "batch {shown} also edits a graph that has no source. To undo that too, withdraw the batch. Or else delete what it adds"
             )));
+        }
+        if batch.purged.is_some() {
+            check_purged(&caller, (&catalog, &draft), (&id, batch), &graphs)?;
         }
     }
     check_withdrawal(&uploads, &draft, &id).await?;
@@ -178,6 +178,32 @@ async fn retire(
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("retiring a correction yielded {other:?}"))),
     }
+}
+
+/// The rows that a purge has left of a correction do not tell which `graphs` it changes, so the guards of a withdrawal cannot.
+fn check_purged(
+    caller: &Caller,
+    (catalog, draft): (&Catalog, &InDraft),
+    (id, batch): (&str, &Batch),
+    graphs: &BTreeSet<String>,
+) -> Result<(), Problem> {
+    for graph in graphs {
+        caller.writable.check(Some(graph))?;
+        if draft.0.is_none() {
+            tessera_ingest::protection::check_graph(catalog.settings.protection(), Some(graph))?;
+        }
+    }
+    let shown = caller.shown_id(id);
+    if !batch.is_retirable(id) {
+        return Err(Problem::conflict(format!(
+            "a purge is under way, or has made batch {shown} final before it was a correction. To give way to the source, delete what the batch adds"
+        )));
+    } else if draft.0.is_some() && !batch.may_leave_in_draft() {
+        return Err(Problem::conflict(format!(
+            "since a purge, it takes a rebuild to retire batch {shown}. Retire it outside the draft, or delete what it adds"
+        )));
+    }
+    Ok(())
 }
 
 impl Publication<'_> {
@@ -199,7 +225,7 @@ impl Publication<'_> {
         );
         Ok((new.count > 0).then(|| {
             format!(
-                "{} new conflict{} with corrections{examples}. In the draft, retire such a correction or delete the source's value. A purged correction of a blank node then needs --force",
+                "{} new conflict{} with corrections{examples}. In the draft, retire such a correction, delete the source's value, or make the correction again",
                 new.count,
                 if new.count == 1 { "" } else { "s" }
             )

@@ -227,7 +227,12 @@ pub(crate) async fn save(
         save_body(&uploads, new, &headers, body).await?
     };
     if (hold.is_some() && created) || options.file.is_some() {
-        return Ok((StatusCode::ACCEPTED, Json(Batch { batch: id, ..batch })).into_response());
+        // What is left of it would tell what others have deleted.
+        let (triples, left_out) =
+            if caller.writes_unseen() { (0, None) } else { (batch.triples, batch.left_out) };
+        return Ok(
+            (StatusCode::ACCEPTED, Json(Batch { batch: id, triples, left_out, ..batch })).into_response()
+        );
     }
     let batch = caller.acknowledgement(node, batch).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)).into_response())

@@ -58,6 +58,21 @@ impl Caller {
     /// What it is shown of the acknowledgement of a batch that this node's catalog has.
     pub async fn acknowledgement(&self, node: &Node, batch: Batch) -> Result<Batch, Error> {
         let sequences = Sequences::of(self, node, node.consensus.local(), batch.version).await?;
+        let (catalog, id) = (node.consensus.local(), batch.batch.clone());
+        let record = match self.writes_unseen() {
+            true => {
+                let catalog = node.with_batch(catalog, &id).await?;
+                let drafted = catalog.draft_batches().find(|it| *it.0 == id).map(|it| it.1);
+                drafted.or(catalog.inputs.batches().get(&id)).cloned()
+            }
+            false => None,
+        };
+        let batch = match record.and_then(|it| self.unseen_masks(&it.source)) {
+            Some((masked, others)) => {
+                Batch { triples: batch.triples + masked, left_out: others.map(|it| it.to_string()), ..batch }
+            }
+            None => batch,
+        };
         Ok(Batch {
             batch: self.shown_id(&batch.batch).to_owned(),
             sequence: sequences.shown(batch.sequence),

@@ -15,6 +15,7 @@ mod confinement;
 mod content;
 mod content_hash;
 mod copies;
+mod corrections;
 mod distinct;
 pub mod drafts;
 pub mod erasures;
@@ -66,6 +67,7 @@ use tokio::sync::Semaphore;
 
 pub use self::blocking::BlockedRow;
 pub use self::confinement::Graphs;
+pub use self::corrections::{AskClosures, CorrectedStructure};
 pub use self::filter::{Filter, Marks};
 pub use self::fold::FindAges;
 pub use self::later::LaterTerm;
@@ -265,6 +267,7 @@ impl Uploads {
         find_graphs: FindGraphs,
         find_ages: FindAges,
         find_rows: FindRows,
+        ask_closures: AskClosures,
     ) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
         let uploads = Arc::new(Self {
@@ -274,6 +277,8 @@ impl Uploads {
             find_graphs,
             find_ages,
             find_rows,
+            ask_closures,
+            named_labels: corrections::NamedLabels::default(),
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             receiving: load::Receiving::default(),
             spooled: spool::Spooled::new(),

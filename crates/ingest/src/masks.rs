@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessera_api::HashedMasks;
+use tessera_api::{GraphPatterns, HashedMasks};
 use tessera_catalog::{Batch, Catalog, Chunk as Stored, InputCommand, Purge, ToRewrite};
 use tessera_node::Error;
 use tessera_rdf::{Action, Band, Chunk};
 use tessera_writes::{Masks, Sources, Standings};
 
 use crate::Uploads;
+use crate::corrections::purging;
 
 const COMMAND_BYTES: usize = 1 << 20;
 /// Beyond so many shares, the memory is taken to be too small for any.
@@ -33,10 +34,12 @@ pub(crate) struct FoundMasks {
 pub(crate) struct Place {
     pub draft: Option<String>,
     pub sources: Sources,
-    /// Each with its sequence among the `sources`. Of the live ones, only the edits that may mask.
+    /// Each with its sequence among the `sources`. Of the live ones, only the corrections and the other edits that may mask.
     pub batches: Vec<(u64, String, Arc<Batch>)>,
-    all: Masks,
+    pub all: Masks,
     pub by_batch: BTreeMap<u64, Masks>,
+    /// The sequences of those that add a row which an edit has deleted.
+    pub adding_again: BTreeSet<u64>,
 }
 
 impl Place {
@@ -47,6 +50,7 @@ impl Place {
             batches,
             all: Masks::default(),
             by_batch: BTreeMap::new(),
+            adding_again: BTreeSet::new(),
         }
     }
 
@@ -58,6 +62,7 @@ impl Place {
     fn take(&mut self, key: u64, standings: &Standings) {
         let has_releases = self.draft.is_none() || self.batches.iter().any(|it| it.2.source.keeps_edits());
         let first = self.batches.first().map_or(u64::MAX, |it| it.0);
+        self.adding_again.extend(standings.adders());
         for (sequence, graph, triple) in standings.masks() {
             if has_releases {
                 self.all.insert(key, graph, triple);
@@ -104,9 +109,12 @@ pub(crate) async fn find(
         }
     }
 
+    let (mut notes, erased) = purging::notes(uploads, (catalog, purge.through), &mut places).await?;
     let mut kept = crate::remembering::at_purge(uploads, (catalog, purge.through), &mut places).await?;
     let (mut found, mut open, mut bytes) = (FoundMasks::default(), Vec::new(), 0);
-    for Place { draft, sources, batches, all, mut by_batch } in places {
+    for Place { draft, sources, mut batches, all, mut by_batch, .. } in places {
+        batches.sort_by_key(|it| it.0);
+        batches.dedup_by_key(|it| it.0);
         for (sequence, id, batch) in batches {
             let old = &batch.source.traces.masks;
             // The filter stands for what an erasure has deleted, and its block may be lifted.
@@ -116,9 +124,8 @@ pub(crate) async fn find(
             }
             old.iter().filter(|it| sources.is_correction(sequence, it.graph)).for_each(|it| masks.add(it));
             let mut new = masks.to_record();
-            new.extend(
-                old.iter().filter(|it| it.triples.is_empty()).cloned().chain(kept.by_head.remove(&id)),
-            );
+            new.extend(old.iter().filter_map(|it| purging::carried(it, &erased)));
+            new.extend(kept.by_head.remove(&id).into_iter().chain(notes.remove(&id)));
             if new == *old {
                 continue;
             } else if draft.is_none() && !catalog.inputs.batches().contains_key(&id) {
@@ -128,7 +135,12 @@ pub(crate) async fn find(
             bytes += id.len()
                 + new
                     .iter()
-                    .map(|it| size_of_val(it) + it.triples.len() + it.structures.len())
+                    .map(|it| {
+                        size_of_val(it)
+                            + it.triples.len()
+                            + it.structures.len()
+                            + it.notes.as_ref().map_or(0, |it| it.bytes())
+                    })
                     .sum::<usize>();
             open.push((draft.clone(), id, new));
             if bytes >= COMMAND_BYTES {
@@ -154,12 +166,16 @@ async fn places(uploads: &Uploads, catalog: &Arc<Catalog>, through: u64) -> Resu
     let mut places = vec![Place::new(None, uploads.sources(catalog, None).await?, Vec::new())];
     let mut pages = uploads.node.pages(catalog.clone(), 0);
     let has_releases = places[0].sources.released_graphs().next().is_some();
+    let owned = GraphPatterns(places[0].sources.heads().map(|it| it.graph.clone()).collect());
     while has_releases && let Some(page) = pages.next().await? {
         let may_mask = |it: &Batch| {
             it.chunks.iter().any(|chunk| it.may_remove_in(chunk)) || !it.source.traces.masks.is_empty()
         };
         let live = page.into_iter().filter(|(_, it)| it.withdrawn.is_none() && it.sequence <= through);
-        let edits = live.filter(|(id, it)| it.band(id) == Band::Edit && may_mask(it));
+        let edits = live.filter(|(id, it)| {
+            it.band(id) == Band::Edit
+                && (may_mask(it) || (purging::is_correction(id, it) && it.may_reach(&owned)))
+        });
         places[0].batches.extend(edits.map(|(id, it)| (it.sequence, id, it)));
     }
     let drafted = catalog.drafts_to_rewrite().map(|it| it.1).unwrap_or_default();

@@ -1,5 +1,6 @@
-//! Keeps the [`Memory`] of a source's corrected structures in the records of its releases, so that whatever carries those carries it.
+//! Keeps the [`Memory`] of a source's corrected structures in the records of its edits and releases, so that whatever carries those carries it.
 //!
+//! An edit [adds](crate::corrections) those that it corrects, unless they are too many or no closure has them yet.
 //! A purge adds the structures from which it is about to erase a masked row. A [comparison](crate::release) adds those that its release lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,13 +24,15 @@ use crate::seeking::{find, terms_in};
 use crate::{Filter, Uploads};
 
 const CHUNKS_AT_ONCE: usize = 16;
-/// A release remembers no structure for further labels. If one of those misses a release, its return is a conflict.
-const EDITED_LABELS_MAX: usize = 1 << 20;
 
-/// That for the next release of a `graph`, which perhaps `resets` its edits.
-pub(crate) fn memory_of(sources: &Sources, graph: &str, resets: bool) -> Result<Memory, Error> {
-    let mut memory = Memory::default();
-    for (record, is_ended) in sources.remembered(graph_hash(graph)).filter(|it| !it.0.structures.is_empty()) {
+/// That for the next release of a `graph`, which perhaps `resets` its edits. What a purge has found in the head counts first, since an
+/// erasure may have changed a structure since its edit. So a purge looks at what is remembered without the `edits`.
+pub(crate) fn memory_of(sources: &Sources, graph: &str, resets: bool, edits: bool) -> Result<Memory, Error> {
+    let (mut memory, all) = (Memory::default(), sources.remembered(graph_hash(graph)));
+    let mut records =
+        Vec::from_iter(all.filter(|it| !it.0.structures.is_empty() && (edits || it.0.notes.is_none())));
+    records.sort_by_key(|it| it.0.notes.is_some());
+    for (record, is_ended) in records {
         let record = BASE64_STANDARD.decode(&record.structures).map_err(Error::internal)?;
         memory.read(&record, is_ended || resets).map_err(Error::internal)?;
     }
@@ -72,9 +75,7 @@ pub(crate) async fn edited_labels(
         let mut each = stream::iter(chunks).map(read).buffer_unordered(CHUNKS_AT_ONCE);
         while let Some(mut labels) = each.try_next().await? {
             among.into_iter().for_each(|it| labels.only(it));
-            if among.is_some() || all.count() + labels.count() <= EDITED_LABELS_MAX {
-                all.merge(labels);
-            }
+            all.merge(labels);
         }
     }
     Ok(all)
@@ -140,7 +141,11 @@ impl Sought {
                         (clears, cut.finish(), Labels::of(&chunk), scopes(&chunk.pack(false)))
                     };
                     let (clears, cut, labels, scopes) = uploads.with_chunk(chunk, look).await?;
-                    this.cut.extend((!cut.is_empty()).then(|| (place.draft.clone(), id.clone(), cut)));
+                    // A hook tells where to look for the changed structure.
+                    let is_unhooked = batch.source.traces.hooks().next().is_none();
+                    this.cut.extend(
+                        (is_unhooked && !cut.is_empty()).then(|| (place.draft.clone(), id.clone(), cut)),
+                    );
                     this.is_anywhere |= clears;
                     if is_erasure { &mut erased_scopes } else { &mut this.scopes }
                         .extend(scopes.into_iter().flatten());
@@ -241,7 +246,7 @@ pub(crate) async fn at_purge(
             let is_sought = |scope: &u64| sought.is_anywhere || sought.scopes.contains(scope);
             let (found, scopes) =
                 find((uploads, catalog), &head, (&sought.corrected, &sought.edited), is_sought).await?;
-            let mut memory = memory_of(&place.sources, &graph, false)?;
+            let mut memory = memory_of(&place.sources, &graph, false, false)?;
             let (sought, filter, draft) = (sought.clone(), uploads.filter(catalog), place.draft.clone());
             let mut in_live = std::mem::take(&mut live);
             let remember = move || {

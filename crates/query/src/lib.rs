@@ -22,12 +22,13 @@ pub use closure::{
     Closure,
     ages::{Ages, Bases},
     cache::Caches,
-    corrections::EditedTriple,
+    corrections::{Edit, EditedRow, Judged, RowTerms},
     export::{Form, in_parallel},
     graphs::{GraphPage, Holding},
     mentions::{Known, Mentioned},
     names::Names,
     orphans::CorrectedSubject,
+    structures::CorrectedStructure,
 };
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;

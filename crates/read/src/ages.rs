@@ -6,11 +6,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tessera_catalog::{Batch, Catalog, FileId};
 use tessera_node::Error;
-use tessera_query::{Ages, Bases, EditedTriple};
-use tessera_rdf::{Action, UNNAMED_GRAPH};
+use tessera_query::{Ages, Bases};
+use tessera_rdf::UNNAMED_GRAPH;
 
-use crate::batches::with_chunk;
-use crate::corrections::{Record, TRIPLES_AT_ONCE, may_edit, may_mask, triples_of};
+use crate::corrections::rows::{PurgedMasks, Rows};
+use crate::corrections::{Record, may_edit};
 use crate::versions::{Versions, Wanted};
 
 /// Those in each volume that has been read, by its file.
@@ -23,7 +23,7 @@ fn keep_latest(bases: &mut Bases, graph: &str, ages: &Ages) {
 }
 
 /// The IRIs of the graphs that a `release` may have rows for.
-fn graphs_of(release: &Batch) -> impl Iterator<Item = &str> {
+pub(crate) fn graphs_of(release: &Batch) -> impl Iterator<Item = &str> {
     let own = release.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
     release.source.graphs_of_quads().map(String::as_str).chain([own])
 }
@@ -62,32 +62,21 @@ impl Versions {
         let release = self.node.with_batch(catalog.clone(), &id).await?.batch(&id)?.clone();
         let (base, graphs) = (release.sequence, BTreeSet::from_iter(graphs_of(&release).map(String::from)));
         let earlier = Arc::new(self.bases(&catalog).await?);
-        let note = async |edited: Vec<EditedTriple>| {
-            let (graphs, earlier) = (graphs.clone(), earlier.clone());
-            self.open(Wanted::default()).await?.run(move |it| it.ages(&graphs, base, &edited, &earlier)).await
+        let (mut pages, mut hashes) = (self.node.pages(catalog.clone(), 0), BTreeSet::new());
+        let unseen = PurgedMasks::default();
+        let later = |(id, it): (&String, &Arc<Batch>)| {
+            (id.clone(), Arc::new(Batch { sequence: u64::MAX, ..Batch::clone(it) }))
         };
-        let (mut pages, mut hashes, mut edited) =
-            (self.node.pages(catalog.clone(), 0), BTreeSet::new(), Vec::new());
-        let mut page: Option<Vec<Record>> =
-            Some(catalog.draft_batches().map(|(id, it)| (id.clone(), it.clone())).collect());
+        let mut page: Option<Vec<Record>> = Some(catalog.draft_batches().map(later).collect());
         while let Some(mut edits) = page {
-            edits.retain(|it| it.1.withdrawn.is_none() && may_mask(&it.1) && may_edit(it, &graphs));
-            for edit in edits {
-                for &stored in &edit.1.chunks {
-                    let chunk = with_chunk(&self.node, stored, |chunk| chunk).await?;
-                    let mut rows =
-                        triples_of(&chunk, &edit, |it| it != Action::Add || edit.1.purged.is_some());
-                    rows.iter_mut().filter(|_| edit.1.is_in_draft()).for_each(|it| it.sequence = u64::MAX);
-                    edited.append(&mut rows);
-                    if edited.len() >= TRIPLES_AT_ONCE {
-                        hashes.extend(note(std::mem::take(&mut edited)).await?);
-                    }
-                }
+            edits.retain(|it| it.1.withdrawn.is_none() && may_edit(it, &graphs));
+            let mut rows = Rows::of(&self.node, &edits, &unseen, &graphs);
+            while let Some((edited, _)) = rows.next().await? {
+                let (graphs, earlier, reader) =
+                    (graphs.clone(), earlier.clone(), self.open(Wanted::default()).await?);
+                hashes.extend(reader.run(move |it| it.ages(&graphs, base, &edited, &earlier)).await?);
             }
             page = pages.next().await?;
-        }
-        if !edited.is_empty() {
-            hashes.extend(note(edited).await?);
         }
         Ok(hashes.into_iter().collect())
     }

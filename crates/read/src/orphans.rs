@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tessera_api::{CorrectedRow, CorrectionState};
 use tessera_node::Error;
-use tessera_query::{CorrectedSubject, EditedTriple};
+use tessera_query::{CorrectedSubject, EditedRow, Judged, RowTerms};
 
 use crate::versions::VersionReader;
 
@@ -16,27 +15,30 @@ pub(crate) struct OrphanPicker {
 }
 
 impl OrphanPicker {
-    /// Each of the `rows` comes after its position among the `edited` triples.
+    /// For the `rows` that some `edited` ones have given. The function tells by its position whether the batch of one `has_purged_masks`.
     pub async fn pick(
         &mut self,
         reader: VersionReader,
-        edited: &[EditedTriple],
-        mut rows: Vec<(usize, CorrectedRow)>,
-    ) -> Result<Vec<(usize, CorrectedRow)>, Error> {
-        let masks =
-            rows.extract_if(.., |it| !it.1.adds).map(|(at, _)| (edited[at].sequence, &edited[at].terms[0]));
-        let masked = BTreeSet::from_iter(masks);
+        (edited, has_purged_masks): (&[EditedRow], impl Fn(usize) -> bool),
+        mut rows: Vec<Judged>,
+    ) -> Result<Vec<Judged>, Error> {
+        let subject = |row: &Judged| match &edited[row.at].terms {
+            RowTerms::Text([subject, ..]) => Some((edited[row.at].edit.sequence, &**subject)),
+            RowTerms::Hashed(..) => None,
+        };
+        let masked = BTreeSet::from_iter(rows.extract_if(.., |it| !it.adds).filter_map(|it| subject(&it)));
         self.masking.extend(masked.iter().map(|it| it.0));
-        let subject_of = |(at, row): &(usize, CorrectedRow)| {
-            let EditedTriple { sequence, terms: [term, ..], has_purged_masks, .. } = &edited[*at];
+        let subject_of = |row: &Judged| {
+            let (sequence, term) = subject(row)?;
             let is_blank = term.starts_with("_:");
             // A purge leaves no sign of which subject a mask had. Any reworded axiom is a new blank node beside a mask.
             let was_there = match is_blank {
-                true => masked.contains(&(*sequence, term)),
-                false => *has_purged_masks || self.masking.contains(sequence),
+                true => masked.contains(&(sequence, term)),
+                false => has_purged_masks(row.at) || self.masking.contains(&sequence),
             };
-            let subject = || CorrectedSubject { term: term.clone(), graph: row.graph.clone(), was_there };
-            (row.state != CorrectionState::Agreed && (was_there || is_blank)).then(subject)
+            let subject =
+                || CorrectedSubject { term: term.to_owned(), graph: row.graph.to_string(), was_there };
+            (!row.is_supplied && (was_there || is_blank)).then(subject)
         };
         let subjects = Vec::from_iter(BTreeSet::from_iter(rows.iter().filter_map(subject_of)));
         let orphans = BTreeSet::from_iter(reader.run(move |it| it.orphans(&subjects)).await?);

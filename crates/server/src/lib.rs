@@ -52,12 +52,21 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
 
     let node = Node::open(config, Network::new(secret.as_ref()).with_urgent_threads()?).await?;
     let reads = Reads::start(&node);
-    let [searched, aged, beside] = [(); 3].map(|()| reads.versions.clone());
+    let [searched, aged, beside, walked, judged] = [(); 5].map(|()| reads.versions.clone());
     let uploads = Uploads::start(
         &node,
         Box::new(move |chunks| Box::pin(searched.clone().find_graphs(chunks))),
         Box::new(move |base| Box::pin(aged.clone().find_ages(base))),
         Box::new(move |patterns| Box::pin(beside.clone().find_rows(patterns))),
+        tessera_ingest::AskClosures {
+            structures: Box::new(move |draft, edit| {
+                let found = walked.clone().corrected_structures(draft, edit);
+                Box::pin(async {
+                    Ok(found.await?.into_iter().map(|it| (it.graph, it.rows, it.hook)).collect())
+                })
+            }),
+            findings: Box::new(move |version, edits| Box::pin(judged.clone().findings(version, edits))),
+        },
     );
     files::start(&node, reads.clone());
     let archiver = tessera_backup::Archiver::start(&uploads, tessera_http::past_shapes);

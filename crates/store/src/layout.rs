@@ -42,7 +42,13 @@ impl Layout {
     /// The partition whose dictionary holds `term`, if any does.
     #[inline]
     pub fn partition_of(&self, term: &[u8]) -> usize {
-        (((term_hash(term) >> 32) * self.partitions as u64) >> 32) as usize
+        self.partition_of_hash(term_hash(term))
+    }
+
+    /// The same for the term with this [`term_hash`].
+    #[inline]
+    pub fn partition_of_hash(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.partitions as u64) >> 32) as usize
     }
 
     /// The partition that keeps the [`Quad`](crate::Quad)s of the triple of this by-subject entry. It is nearly always the

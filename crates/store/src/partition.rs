@@ -1,8 +1,8 @@
 //! One partition of a closure: a stack of segments.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use tessera_rdf::{Kind, Terms, packing::PackedTerms, prefetch};
+use tessera_rdf::{Kind, Terms, packing::PackedTerms, prefetch, term_hash};
 
 use crate::{
     Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, Strip, TermList,
@@ -197,6 +197,22 @@ impl Partition {
             }
         });
         ids
+    }
+
+    /// The terms that have one of these [`hashes`](term_hash), and perhaps a few others, each after its hash.
+    pub fn ids_by_hash(&self, hashes: &[u64]) -> Vec<(u64, Id)> {
+        let indexed = BTreeSet::from_iter(hashes.iter().map(|it| Id::from_bits(*it as u32 as u64)));
+        let (indexed, mut candidates, mut found) = (Vec::from_iter(indexed), Vec::new(), Vec::new());
+        for index in self.segments.iter().map(|it| &it.dictionary.index).filter(|index| !index.is_empty()) {
+            Reader::new([index]).for_each_under(Span::predicate(Id::MIN), &indexed, |entry| {
+                candidates.push((entry.value().bits() as u32, 0));
+            });
+        }
+        sort_by_sequence(&mut candidates);
+        self.visit_terms(&candidates, usize::MAX, |(sequence, _), text| {
+            found.push((term_hash(text), Id::new(Kind::of(text), self.index, sequence)));
+        });
+        found
     }
 
     /// Has the page cache give up the terms and their index.

@@ -13,6 +13,7 @@ mod releases;
 mod removals;
 mod sources;
 mod standings;
+mod supplies;
 mod three_ways;
 
 pub use content::{Content, TooManyBlankNodes};
@@ -21,5 +22,6 @@ pub use masks::Masks;
 pub use removals::{Removals, Survivors};
 pub use sources::{Head, SourceChange, Sources};
 pub use standings::Standings;
+pub use supplies::{Findings, Supplies, Supply, row_key};
 pub use tessera_rdf::{Band, Standing};
 pub use three_ways::{RowConflict, Sides, ThreeWays};

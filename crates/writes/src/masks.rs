@@ -1,6 +1,8 @@
 //! The masks that a purge has left. It erases both the row that masks and the row beneath, and keeps a keyed hash in the edit's record.
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -49,7 +51,61 @@ struct UnderOneKey {
     quads: HashSet<(u64, u128)>,
 }
 
+/// The masks that are unpacked, by a hash of their records.
+static UNPACKED: Mutex<BTreeMap<u64, Weak<Masks>>> = Mutex::new(BTreeMap::new());
+/// The last of them, which stay even if nobody holds them.
+static LAST: Mutex<Option<Arc<Masks>>> = Mutex::new(None);
+
 impl Masks {
+    /// Those of some `records`. A process unpacks the same ones once, however many files and requests use them.
+    pub fn shared(records: &[&HashedMasks]) -> Arc<Self> {
+        if records.is_empty() {
+            return Arc::default();
+        }
+        let mut hasher = DefaultHasher::new();
+        records
+            .iter()
+            .for_each(|it| (it.key, it.graph, xxh3_64_with_seed(it.triples.as_bytes(), 0)).hash(&mut hasher));
+        let mut all = UNPACKED.lock().unwrap_or_else(PoisonError::into_inner);
+        let masks = all.get(&hasher.finish()).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let mut masks = Self::default();
+            records.iter().for_each(|it| masks.add(it));
+            Arc::new(masks)
+        });
+        all.retain(|_, it| it.strong_count() > 0);
+        all.insert(hasher.finish(), Arc::downgrade(&masks));
+        LAST.lock().unwrap_or_else(PoisonError::into_inner).insert(masks).clone()
+    }
+
+    /// The [key](crate::row_key) of each row of a `chunk` that it hides, and whether the row adds.
+    pub fn keys_in(&self, chunk: &Chunk) -> Vec<(u64, bool)> {
+        let (hides, mut keys) = (self.hides_in(chunk), Vec::new());
+        for (action, graph, rows) in chunk.changes() {
+            let key = |row: &[u32; 3]| {
+                crate::row_key(&chunk.graph_iri(graph), row.map(|at| chunk.terms.get(at as usize)))
+            };
+            keys.extend(
+                rows.iter().filter(|it| hides(graph, **it)).map(|it| (key(it), action == Action::Add)),
+            );
+        }
+        keys
+    }
+
+    /// The hash of each graph in which it hides one of some `rows` of a `chunk`, with that row.
+    pub fn graphs_in<'a>(&self, chunk: &Chunk, rows: &'a [[u32; 3]]) -> Vec<(u64, &'a [u32; 3])> {
+        let mut found = Vec::new();
+        for (&key, own) in &self.0 {
+            let (hasher, graphs) =
+                (TripleHasher::new(key, chunk), HashSet::<u64>::from_iter(own.quads.iter().map(|it| it.0)));
+            for (row, whole) in rows.iter().map(|it| (it, hasher.whole(*it))) {
+                found.extend(
+                    graphs.iter().filter(|it| own.quads.contains(&(**it, whole))).map(|it| (*it, row)),
+                );
+            }
+        }
+        found
+    }
+
     /// Whether it hides nothing.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -127,4 +183,15 @@ impl Masks {
             action != Action::Add || !hides(graph, triple)
         })
     }
+}
+
+#[test]
+fn the_same_records_are_unpacked_once() {
+    let records = |triples: [u128; 2]| {
+        let mut masks = Masks::default();
+        triples.into_iter().for_each(|it| masks.insert(1, 2, it));
+        masks.to_record()
+    };
+    let [one, same, other] = [[3, 4], [4, 3], [3, 5]].map(|it| Masks::shared(&Vec::from_iter(&records(it))));
+    assert!(Arc::ptr_eq(&one, &same) && one != other);
 }

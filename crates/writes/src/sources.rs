@@ -10,8 +10,8 @@ use imbl::{OrdMap, OrdSet};
 use tessera_api::{BatchKind, HashedMasks, Parent, Part, Source, source_of_quads};
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
-use crate::Masks;
 use crate::releases::{Graph, Placed, Release, Releases};
+use crate::{Masks, Supplies};
 
 /// The latest release of a source.
 #[derive(Debug, PartialEq, Eq)]
@@ -223,17 +223,27 @@ impl Sources {
     }
 
     /// What the next release must lose as it comes in, in the graphs whose hashes are `wanted`. Other masks are still rows.
-    pub fn masks(&self, wanted: impl Fn(u64) -> bool) -> Masks {
-        let mut masks = Masks::default();
-        for (&sequence, own) in &self.masks {
-            let holding = own.iter().filter(|it| wanted(it.graph) && self.is_correction(sequence, it.graph));
-            holding.for_each(|it| masks.add(it));
+    pub fn masks(&self, wanted: impl Fn(u64) -> bool) -> Arc<Masks> {
+        let all = self.masks.iter().flat_map(|(&sequence, own)| own.iter().map(move |it| (sequence, it)));
+        let holding = all.filter(|&(sequence, it)| {
+            it.count() > 0 && wanted(it.graph) && self.is_correction(sequence, it.graph)
+        });
+        Masks::shared(&Vec::from_iter(holding.map(|it| it.1)))
+    }
+
+    /// Which rows of those the head of the `source` with this IRI has.
+    pub fn supplies(&self, source: &str) -> Supplies {
+        let mut supplies = Supplies::default();
+        for (&sequence, record) in &self.masks {
+            supplies.take(sequence, record, |graph| {
+                self.corrected_source(graph) == Some(source) && self.is_correction(sequence, graph)
+            });
         }
-        masks
+        supplies
     }
 
     /// The same for the next release of the `source` with this IRI.
-    pub fn masks_of(&self, source: &str) -> Masks {
+    pub fn masks_of(&self, source: &str) -> Arc<Masks> {
         let (has_head, is_of_quads) = (self.head(source).is_some(), source_of_quads(source).is_some());
         self.masks(|it| has_head && (is_of_quads || it == graph_hash(source)))
     }
@@ -301,7 +311,7 @@ impl Sources {
         parent.is_none_or(|it| it == head.as_ref().map(|it| &*it.batch))
     }
 
-    /// What the releases of the `graph` with this hash remember of structures. The flag says whether its edits have been ended since.
+    /// What the releases and edits of the `graph` with this hash remember of structures. The flag says whether its edits have been ended since.
     pub fn remembered(&self, graph: u64) -> impl Iterator<Item = (&HashedMasks, bool)> {
         let reset = self.last_reset_of(graph);
         let records = self

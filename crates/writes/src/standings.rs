@@ -174,6 +174,12 @@ impl Standings {
             .map(|(triple, quad)| (quad.edited_by, graph_hash(self.iri_of(&quad)), triple))
     }
 
+    /// The numbers of the batches that have added a followed quad, and have the last word on it.
+    pub fn adders(&self) -> impl Iterator<Item = u64> {
+        let quads = self.triples.values().flatten().map(|it| it.cleared(&self.graphs));
+        quads.filter(|it| it.standing.edit == Some(true)).map(|it| it.edited_by)
+    }
+
     /// A followed chunk without the deletions of triples that no graph holds. `None` if that is the whole chunk.
     pub fn without_idle_deletions(&self, chunk: &Chunk) -> Option<Chunk> {
         let hasher = self.hasher(chunk);

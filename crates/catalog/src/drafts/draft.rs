@@ -288,7 +288,7 @@ impl Catalog {
             self.give_up_in_draft(&to.name, id);
             return Ok(());
         }
-        if batch.is_final() && batch.withdrawn.is_none() {
+        if !batch.may_leave_in_draft() && batch.withdrawn.is_none() {
             return Err(batch.refusal_to_withdraw(id));
         }
         if self.inputs.purge().is_some() {

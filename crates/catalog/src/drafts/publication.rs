@@ -76,7 +76,7 @@ impl Catalog {
 
     /// Refuses a draft that withdraws a batch which has since become final.
     pub fn check_withdrawals(&self, name: &str) -> Result<(), Refusal> {
-        let is_final = |batch: &Arc<Batch>| batch.is_final() && batch.withdrawn.is_none();
+        let is_final = |batch: &Arc<Batch>| !batch.may_leave_in_draft() && batch.withdrawn.is_none();
         let mut withdrawn = self.draft(name)?.contents().withdrawn.into_iter();
         let purged = withdrawn.find(|id| self.inputs.batches().get(*id).is_some_and(is_final));
         purged.map_or(Ok(()), |id| Err(self.inputs.batches()[id].refusal_to_withdraw(id)))

@@ -47,6 +47,8 @@ impl Draft {
         for (id, _) in &batches {
             let (batch, update) = self.batch_mut(id);
             batch.erase_quotes(|iri| graphs.contains(&iri));
+            // Without a count, no purge has looked at these records.
+            batch.source.traces.reason.take_if(|_| count == usize::MAX);
             update.iter_mut().for_each(|update| update.request = None);
         }
         self.reports.retain(|_, report| report.state == RunState::Running);

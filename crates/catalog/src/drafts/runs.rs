@@ -31,7 +31,7 @@ pub(crate) struct DraftRun {
 impl DraftContents<'_> {
     /// A live batch that a purge has made final stays, whatever the draft says.
     pub(super) fn withdraws(&self, id: &String, batch: &Batch) -> bool {
-        self.withdrawn.contains(id) && (!batch.is_final() || batch.is_in_draft())
+        self.withdrawn.contains(id) && (batch.may_leave_in_draft() || batch.is_in_draft())
     }
 }
 

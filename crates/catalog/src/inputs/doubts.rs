@@ -268,6 +268,9 @@ impl Catalog {
             else {
                 continue;
             };
+            if ours.is_retired() || theirs.is_retired() {
+                continue;
+            }
             let is_purged_there = theirs.has_removed_for_good() || old.withdrawn_and_purged.contains(id);
             let is_base = ours.withdrawn.is_none() && ours.folded.is_some_and(|it| it.covered_in.is_none());
             let lost = match self.lost_purge() {

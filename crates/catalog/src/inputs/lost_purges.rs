@@ -75,6 +75,7 @@ impl Catalog {
             let own_masks =
                 ours.source.traces.masks.iter().filter(|it| !theirs.source.traces.masks.contains(it));
             source.traces.masks.extend(own_masks.cloned());
+            source.traces.reason.take_if(|_| ours.source.traces.reason.is_none());
             let batch = Batch { chunks: Vec::new(), source, purged, folded: theirs.folded, ..ours };
             restore.awaited.insert(id.clone(), batch);
         }

@@ -34,6 +34,7 @@ impl Batch {
     /// The same, but its own graph stays. Every field is named, so that a new one does not compile until it is erased or known to quote no term.
     #[rustfmt::skip]
     pub(crate) fn erase_quotes(&mut self, is_on_record: impl Fn(&String) -> bool) {
+        let keeps_reason = self.withdrawn.is_none() && self.source.traces.keeps_reason();
         let Self {
             source, content_hash: _, chunks: _, sequence: _, version: _, withdrawn: _, purged: _, folded: _, replaces: _, refilled: _, uploaded_by: _, link: _,
         } = self;
@@ -45,8 +46,8 @@ impl Batch {
         // A namespace may spell out a term that is being erased.
         prefixes.0.clear();
         *reach = None;
-        // Free text may name a person in any way.
-        *reason = None;
+        // Free text may name a person.
+        reason.take_if(|_| !keeps_reason);
         imports.retain(is_on_record);
     }
 }
@@ -61,6 +62,7 @@ impl Catalog {
             let now = purged.saved_or_awaited(id).filter(|it| it.content_hash == batch.content_hash);
             let mut erased = batch.clone();
             erased.source.graph.clone_from(&now.unwrap_or(batch).source.graph);
+            erased.source.traces.reason = now.and_then(|it| it.source.traces.reason.clone());
             erased.erase_quotes(|iri| now.is_some_and(|it| it.source.imports.contains(iri)));
             erased
         };

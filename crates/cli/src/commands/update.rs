@@ -20,7 +20,7 @@ pub struct Args {
     /// The id of its batch. With the same id, the same command takes effect only once [default: a new one]
     #[arg(long)]
     id: Option<String>,
-    /// Why it is made. `tessera corrections` shows that, until a purge
+    /// Why it is made. `tessera corrections` shows that
     #[arg(long, value_name = "TEXT")]
     reason: Option<String>,
     /// Refuse it if anything has been saved or withdrawn that this version lacks

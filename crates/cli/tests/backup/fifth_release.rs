@@ -72,6 +72,8 @@ fn its_block_holds_and_its_other_erasures_do_once_they_are_repeated() {
 fn a_value_that_it_has_purged_from_a_release_comes_back_as_a_conflict() {
     let mut cluster = unpacked_from("0.5", "corrected", 1);
     start(&mut cluster);
+    let early = cluster.send(0, "GET", "/corrections", "", "");
+    assert!(early.status == 503 || early.text.contains("applies"), "{early:?}");
     cluster.tessera(&["run"]);
     assert_eq!(get(&cluster, "/corrections")["corrections"][0]["state"], "applies");
     let next = cluster.directory().join("next.ttl").display().to_string();

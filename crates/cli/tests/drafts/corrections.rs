@@ -43,12 +43,14 @@ fn a_corrections_state_follows_the_head() {
         (":ann :age 71 ; :has :flu, :gout .", "age conflict, flu applies"),
         // An older value is one of several.
         (":ann :age 70 ; :has :gout .", "age agreed, flu agreed"),
-        (":ann :has :gout, :asthma .", "age applies, flu conflict"),
+        // The source had agreed with the new age.
+        (":ann :has :gout, :asthma .", "age conflict, flu conflict"),
     ] {
         site.hand_in("", head);
         assert_eq!(site.states(""), states, "{head}");
     }
     site.ok("run --rebuild", "");
+    site.update("--id again", "INSERT DATA { GRAPH :lab { :ann :age 70 } }");
     assert_eq!(site.states("--state conflict"), "flu conflict");
     assert_eq!(site.json("GET", "/corrections?limit=1")["next"], "age");
     assert_eq!(
@@ -57,7 +59,7 @@ fn a_corrections_state_follows_the_head() {
     );
     assert_eq!(site.json("GET", "/sources?corrections=true")[0]["corrections"]["conflict"], 1);
     site.update("--id asthma", "DELETE DATA { GRAPH :lab { :ann :has :asthma, :flu } }");
-    assert_eq!(site.states(""), "age applies, asthma applies");
+    assert_eq!(site.states(""), "age agreed, again applies, asthma applies");
     assert!(site.fails("corrections retire note", "").contains("no correction"));
     site.ok(&format!("{REPLACE} --again"), &site.file("lab.ttl", ":ann :age 7 ."));
     site.ok("run", "");
@@ -111,15 +113,17 @@ fn a_masked_row_that_is_back_in_a_changed_structure_is_a_conflict() {
 }
 
 #[test]
-fn a_reason_comes_through_a_backup_and_goes_with_a_purge_which_makes_its_correction_final() {
-    let (old, site, reason) = (Site::start(1), Site::start(1), "Åse Lindqvist's letter: 100% sure");
-    old.hand_in("", ":ann :age 7 .");
+fn a_reason_outlives_backups_and_purges_until_an_erasure_touches_it() {
+    let (old, site, reason) = (Site::start(1), Site::start(1), "Form 12: 100% sure, Åse");
+    old.hand_in("", ":ann :age 7 . :ben :name 'Lindqvist' . :cy :age 3 ; :knows :ben .");
     old.tessera(&["update", "--id", "age", "--reason", reason, &format!("{}{FIX}", crate::PREFIXES)]);
     old.ok(
-        "ingest --edit --graph x:lab --id more --reason Lindqvist",
-        &old.file("more.ttl", ":ben :age 3 ."),
+        "ingest --edit --graph x:lab --id named --reason LINDQVIST's",
+        &old.file("more.ttl", ":cy :age 4 ."),
     );
-    old.ok("update --draft fix --reason Lindqvist", "INSERT DATA { GRAPH <x:lab> { <x:cy> <x:age> 4 } }");
+    old.update("--id about --reason Secretive", "INSERT DATA { GRAPH :lab { :ben :age 4 . :dee :age 4 } }");
+    old.update("--draft fix --id kept --reason Typo", "INSERT DATA { GRAPH :lab { :eve :age 4 } }");
+    old.update("--draft fix --id iri --reason see(x:ben)", "INSERT DATA { GRAPH :lab { :flo :age 4 } }");
     assert!(
         old.fails(&format!("update --reason {}", "x".repeat(1001)), "INSERT DATA {}").contains("1000 bytes")
     );
@@ -127,15 +131,122 @@ fn a_reason_comes_through_a_backup_and_goes_with_a_purge_which_makes_its_correct
     old.ok("backup", &place);
     site.ok("restore --last-seen 9", &place);
     site.ok("run", "");
-    assert_eq!(
-        Vec::from_iter(site.corrections("").iter().map(|it| it["reason"].clone())),
-        [reason, "Lindqvist"]
-    );
-
+    let reasons = || {
+        let all = site.corrections("--draft fix");
+        Vec::from_iter(all.iter().map(|it| it["reason"].as_str().unwrap_or("-").to_owned()))
+    };
     site.ok("admin purge", "");
-    assert_eq!(crate::keeping::files_with(&site.data(0), "Lindqvist"), [] as [std::path::PathBuf; 0]);
+    assert_eq!(reasons(), [reason, "LINDQVIST's", "Secretive", "Typo", "see(x:ben)"]);
+    site.ok("erase --yes --grace 0s --unclear keep", "<x:ben>");
+    assert_eq!(reasons(), [reason, "-", "-", "Typo", "-"]);
+    for text in ["LINDQVIST", "Secretive", "x:ben"] {
+        assert_eq!(site.on_disk(text), [] as [std::path::PathBuf; 0]);
+    }
+}
+
+#[test]
+fn a_purged_correction_is_retired_under_the_usual_guards_and_stays_so() {
+    let site = Site::sealing(3);
+    site.hand_in("", ":ann :age 7 . :ben :age 1 . :cy :age 2 .");
+    site.update("--id age", FIX);
+    site.update("--id ben", "DELETE DATA { GRAPH :lab { :ben :age 1 } }");
+    site.update("--id cy", "DELETE DATA { GRAPH :lab { :cy :age 2 } }");
+    site.update("--id back", "INSERT DATA { GRAPH :lab { :cy :age 2 } }");
+    site.ok("admin purge", "");
     assert_eq!(site.corrections("")[0]["purged_masks"], 1);
-    site.hand_in("", ":ann :age 71 .");
-    assert_eq!(site.states(""), "age conflict, more applies");
-    assert!(site.fails("corrections retire age", "").contains("final"));
+    assert!(site.fails("withdraw age", "").contains("purge"));
+    assert!(site.fails("corrections retire back --draft night", "").contains("rebuild"));
+    site.ok("corrections retire back", "");
+    site.ok("admin protect x:lab", "");
+    assert!(site.fails("corrections retire ben", "").contains("protected"));
+    site.ok("corrections retire age ben --draft night", "");
+    site.hand_in("--draft night", ":ann :age 71 . :ben :age 1 . :cy :age 2 .");
+    site.ok("draft publish night", "");
+    assert_eq!([site.states(""), site.select("", "[] :age ?x")], ["", "1 2 71"]);
+    site.ok("verify", "");
+    for (place, new) in site.restored_both_ways() {
+        assert_eq!(new.select("", "[] :age ?x"), "1 2 71", "{place}");
+    }
+}
+
+#[test]
+fn a_purge_keeps_the_states_that_rest_on_what_it_erases() {
+    let site = Site::start(1);
+    site.hand_in("", ":ann :age 7 . :ben :age 1 . :cy :age 2 .");
+    site.update("--id age --draft fix", FIX);
+    site.update("--id ben", "DELETE DATA { GRAPH :lab { :ben :age 1 } }");
+    site.update("--id cy", "DELETE DATA { GRAPH :lab { :cy :age 2 } }");
+    site.hand_in("", ":ann :age 71 . :ben :age 1 . :cy :age 2 .");
+    site.ok("draft publish fix --force", "");
+    site.hand_in("--draft night", ":ann :age 71 . :ben :age 11 . :cy :age 2 .");
+    for command in ["admin purge", "run --rebuild"] {
+        site.ok(command, "");
+        assert_eq!(site.states(""), "ben applies, cy applies, age conflict");
+        assert_eq!(site.states("--draft night"), "ben conflict, cy applies, age conflict");
+    }
+    assert!(site.fails("draft publish night", "").contains("Correction ben deletes <x:ben> <x:age>"));
+    site.ok("draft discard night", "");
+    // The stored head lacks that row, but the source still sends it.
+    site.update("--id back", "INSERT DATA { GRAPH :lab { :cy :age 2 } }");
+    assert_eq!(site.states(""), "ben applies, age conflict, back agreed");
+}
+
+#[test]
+fn only_a_corrections_own_place_counts_however_many_rows_are_like_it() {
+    let site = Site::start(1);
+    let axiom = |class: usize, filler: &str| {
+        format!(":c{class} rdfs:subClassOf [ a owl:Restriction ; :some {filler} ] .")
+    };
+    let others = String::from_iter((2..1100).map(|it| axiom(it, ":leg") + &format!(":all :has {it} .")));
+    let record = |id: &str, value: u8| format!("[ a :Sample ; :id '{id}' ; :ml {value} ] .");
+    let rest = format!("{others} {} {}", record("s2", 5), axiom(1, ":toe"));
+    site.hand_in("", &format!("{rest} {} {} :all :has 0 .", axiom(0, ":leg"), record("s1", 5)));
+    site.update("--id axiom", "DELETE WHERE { GRAPH :lab { :c0 rdfs:subClassOf ?it . ?it ?p ?o } }");
+    site.update("--id ml", "WITH :lab DELETE { ?it :ml 5 } WHERE { ?it :id 's1' }");
+    site.update("--id member", "DELETE DATA { GRAPH :lab { :all :has 0 } }");
+    for (head, states) in [
+        (format!("{} {}", axiom(1100, ":leg"), record("s3", 5)), "axiom agreed, ml agreed, member agreed"),
+        (
+            format!("{} {} :all :has 9999 .", axiom(0, ":arm"), record("s1", 6)),
+            "axiom conflict, ml conflict, member conflict",
+        ),
+    ] {
+        site.hand_in("", &format!("{rest} {head}"));
+        assert_eq!(site.states(""), states);
+    }
+}
+
+#[test]
+fn a_draft_with_a_large_correction_is_stopped_by_its_last_row() {
+    let (site, count) = (Site::start(1), 100_001);
+    let rows = |last: u8| {
+        String::from_iter(
+            (1..=count).map(|it| format!("<x:{it}> <x:is> \"{}\" .\n", if it < count { 1 } else { last })),
+        )
+    };
+    site.hand_in("", &rows(1));
+    let patch = site.path("all.rdfp");
+    std::fs::write(&patch, String::from_iter(rows(1).lines().map(|it| format!("D {it}\n")))).unwrap();
+    site.ok("ingest --draft fix --graph x:lab", &patch);
+    site.hand_in("", &rows(2));
+    assert!(site.fails("draft publish fix", "").contains("1 new conflict"));
+}
+
+#[test]
+fn a_plain_file_is_a_correction_once_a_source_of_quads_has_gained_its_graph() {
+    let site = Site::start(1);
+    let release = |more: &str| {
+        site.ok(
+            "ingest --replace --source registry",
+            &site.file("all.trig", &format!(":donors {{ :ann :age 7 }} {more}")),
+        );
+        site.ok("run", "");
+    };
+    release("");
+    site.ok("ingest --id old --graph x:trials", &site.file("old.ttl", ":t1 :phase 1 ."));
+    release(":trials { :t1 :phase 2 }");
+    assert_eq!(site.states(""), "old applies");
+    site.ok("corrections retire old", "");
+    site.ok("run", "");
+    assert_eq!(site.select("", ":t1 :phase ?x"), "2");
 }

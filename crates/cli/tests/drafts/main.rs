@@ -5,6 +5,7 @@ mod cancelling;
 mod catching_up;
 mod confined_edits;
 mod corrections;
+mod corrections_model;
 mod datasets;
 mod dumps;
 mod expectations;

@@ -112,10 +112,12 @@ fn a_purged_correction_is_in_conflict_while_its_row_is_back_in_a_changed_structu
         site.ok(&format!("draft discard {draft}"), "");
     }
     for (structures, expected) in [
-        (&[BEN][..], "applies"),
+        (&[BEN][..], "agreed"),
         (&[&changed, BEN], "conflict"),
         (&[&changed], "conflict"),
-        (&[ANN, BEN], "applies"),
+        (&[BEN], "agreed"),
+        // The source goes back on that.
+        (&[ANN, BEN], "conflict"),
     ] {
         site.weigh("", structures);
         assert_eq!(state(""), expected, "{structures:?}");
@@ -137,14 +139,25 @@ fn a_row_that_was_deleted_and_added_again_leaves_its_structure_its_labels_after_
 }
 
 #[test]
-fn a_structure_that_went_before_its_correction_was_seen_returns_as_a_conflict_after_a_purge() {
-    let site = Site::start(1);
-    site.weigh("", &[ANN, BEN]);
-    site.weigh("--draft night", &[BEN]);
-    site.update("", FIX);
-    site.ok("draft publish night --force", "");
-    site.ok("admin purge", "");
-    assert!(site.ok("corrections --state conflict --json", "").is_empty());
-    site.weigh("", &[ANN, BEN]);
-    assert_eq!(site.ok("corrections --state conflict --json", "").lines().count(), 1);
+fn a_correction_holds_however_its_structure_has_left_the_head() {
+    for way in ["a draft", "a draft and a purge", "a withdrawal"] {
+        let site = Site::start(1);
+        site.weigh("", &[BEN]);
+        site.ok(
+            &format!("{REPLACE} --id tuesday"),
+            &site.file("lab.ttl", &format!(":lab a :Lab . {ANN} {BEN}")),
+        );
+        site.ok("run", "");
+        if way == "a withdrawal" {
+            site.update("", FIX);
+            site.ok("withdraw tuesday", "");
+        } else {
+            site.weigh("--draft night", &[BEN]);
+            site.update("", FIX);
+            site.ok("draft publish night", "");
+        }
+        site.ok(if way.ends_with("purge") { "admin purge" } else { "run" }, "");
+        assert_eq!(site.weigh("--draft next", &[ANN, BEN, ":cy a :Donor ."]), "7 70", "{way}");
+        site.ok("draft publish next", "");
+    }
 }

@@ -204,12 +204,12 @@ impl Rewriter<'_> {
         let triples_left = chunks.iter().map(|chunk| chunk.triples).sum();
         let purged = Purged { triples_sent: old.triples(), triples_left, version: old.purged_in() };
         let mut new = Batch { chunks, purged: Some(purged), ..old.clone() };
-        new.erase_source(|_| true);
         self.masks
             .sealed
             .get(&old.sequence)
             .into_iter()
             .for_each(|it| new.source.traces.masks.clone_from(it));
+        new.erase_source(|_| true);
         if needs_keyed_hash(old, triples_left < old.triples()) {
             new.source.traces.keyed_hash = self.keyed_hash_of(old).await;
         }

@@ -38,7 +38,7 @@ impl Recall {
             catalog: catalog.with_draft(draft),
             graph: graph.to_owned(),
             last_reset: (!name.resets).then(|| sources.last_reset(graph)),
-            memory: memory_of(&sources, graph, name.resets)?,
+            memory: memory_of(&sources, graph, name.resets, true)?,
             conflicts: sources.purged_conflicts().into_iter().cloned().collect(),
         })
     }

@@ -74,11 +74,8 @@ impl Intake {
 impl Uploads {
     pub(super) async fn screen(&self, catalog: &Arc<Catalog>, name: &Name) -> Result<Screen, Error> {
         let (sources, graph) = (self.sources(catalog, name.draft.as_deref()).await?, name.graph.as_deref());
-        let masks = if name.resets {
-            Arc::default()
-        } else {
-            sources.masks_of(graph.unwrap_or(UNNAMED_GRAPH)).into()
-        };
+        let masks =
+            if name.resets { Arc::default() } else { sources.masks_of(graph.unwrap_or(UNNAMED_GRAPH)) };
         let view =
             View::of(self.whole_filter(catalog, name.draft.as_slice()).await?, catalog, name.draft.clone());
         Ok(Screen { view, masks, last_purge: catalog.inputs.last_purge().version })

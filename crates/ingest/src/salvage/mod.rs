@@ -284,7 +284,7 @@ fn latest(found: &Found) -> Batch {
 fn is_withdrawn_and_purged(found: &Found) -> bool {
     let records =
         || found.values().map(|(batch, _)| batch).filter(|it| it.source.kind != api::BatchKind::Add);
-    // After a purge, a batch can be withdrawn only if it is lost.
+    // After a purge, a batch can be withdrawn only if it is lost, or else be retired.
     records().any(|it| it.has_removed_for_good())
-        && records().any(|it| it.withdrawn.is_some() && it.replaces.is_none())
+        && records().any(|it| it.withdrawn.is_some() && it.replaces.is_none() && !it.is_retired())
 }

@@ -47,6 +47,8 @@ pub(crate) struct Sieve {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Found {
     filtered: Filtered,
+    /// The keys of the rows that purged masks hide, and whether each adds.
+    hits: std::collections::HashMap<u64, bool>,
     /// The rows that are yet to be judged.
     leads: Vec<Chunk>,
     bytes: usize,
@@ -81,7 +83,8 @@ impl Found {
         !self.leads.is_empty()
     }
 
-    pub fn merge(&mut self, Self { filtered, leads, bytes }: Self) {
+    pub fn merge(&mut self, Self { filtered, hits, leads, bytes }: Self) {
+        self.hits.extend(hits);
         self.filtered.masked += filtered.masked;
         self.filtered.triples += filtered.triples;
         self.filtered.hash = self.filtered.hash.wrapping_add(filtered.hash);
@@ -142,6 +145,11 @@ impl Sieve {
     /// What has been left out so far, if anything.
     pub fn filtered(&self) -> Option<Filtered> {
         Some(self.found.lock().filtered).filter(|it| *it != Filtered::default())
+    }
+
+    /// The keys of the rows that purged masks have kept out so far, and whether each adds.
+    pub fn hits(&self) -> std::collections::HashMap<u64, bool> {
+        self.found.lock().hits.clone()
     }
 
     /// The rows of a chunk that the filter and the masks pass.

@@ -29,11 +29,10 @@ impl Sieve {
     /// The same for those that the masks hide.
     pub(super) fn without_masked(&self, chunk: &Chunk) -> Option<Chunk> {
         let hides = (!self.masks.is_empty()).then(|| self.masks.hides_in(chunk))?;
-        self.cut(
-            chunk,
-            rows_of(chunk).filter(|(_, (_, graph, row))| hides(*graph, *row)).map(|it| it.0),
-            true,
-        )
+        let hidden = rows_of(chunk).filter(|(_, (_, graph, row))| hides(*graph, *row));
+        let (left, hits) = (self.cut(chunk, hidden.map(|it| it.0), true)?, self.masks.keys_in(chunk));
+        self.found.lock().hits.extend(hits);
+        Some(left)
     }
 
     fn cut(&self, chunk: &Chunk, numbers: impl Iterator<Item = usize>, are_masked: bool) -> Option<Chunk> {

@@ -127,7 +127,7 @@ impl Uploads {
         }
         if saved.map_or(new.is_release() && !new.intent.resets, |it| it.source.keeps_edits()) {
             let graph = new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH).to_owned();
-            let masks = self.sources(catalog, draft).await?.masks_of(&graph).into();
+            let masks = self.sources(catalog, draft).await?.masks_of(&graph);
             meaning.release = Some(Release { graph, masks, purged_in: OnceLock::new() });
         }
         meaning.is_compared = match saved {
@@ -137,10 +137,12 @@ impl Uploads {
             None => {
                 let head = self.head_of(catalog, draft, new.graph.as_deref()).await?;
                 let graph = graph_hash(new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH));
-                // Only a comparison finds the structures that have been erased.
-                let has_erased =
-                    self.sources(catalog, draft).await?.remembered(graph).any(|it| it.0.has_erased);
-                has_erased || head.is_some_and(|(id, head)| new.may_compare_with(&id, &head))
+                // Only a comparison finds the structures that have been erased or corrected.
+                let counts = |it: &tessera_api::HashedMasks| {
+                    it.has_erased || !(new.intent.resets || it.structures.is_empty())
+                };
+                self.sources(catalog, draft).await?.remembered(graph).any(|it| counts(it.0))
+                    || head.is_some_and(|(id, head)| new.may_compare_with(&id, &head))
             }
         };
         if meaning.is_compared {
@@ -179,7 +181,7 @@ impl Uploads {
         let Some(Release { graph, masks, purged_in }) = &state.meaning.release else { return Ok(false) };
         let catalog = self.node.catalog().await?;
         let now = self.sources(&catalog, state.draft.as_deref()).await?;
-        if now.masks_of(graph) != **masks {
+        if now.masks_of(graph) != *masks {
             return Err(Error::unavailable(
                 "the graph's purged corrections have changed meanwhile, so the release must be sent again",
             ));

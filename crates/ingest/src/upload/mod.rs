@@ -5,6 +5,7 @@ mod digest;
 mod guards;
 mod judging;
 mod meaning;
+mod notes;
 mod quads;
 mod releases;
 mod saving;
@@ -234,6 +235,7 @@ impl Uploads {
             true => Some(self.parent_of(&state, &new).boxed().await?.into()),
             false => None,
         };
+        let notes = self.notes_for(&new, &state, &chunks).boxed().await?;
         let upload = Upload { hold: new.hold, with: new.with.clone(), ..Upload::default() };
         let NewBatch {
             id,
@@ -291,7 +293,7 @@ impl Uploads {
                 filtered: state.content.filtered().map(Box::new),
                 is_plain: intent.is_plain && kind == BatchKind::Add,
                 ages: Default::default(),
-                masks: Vec::from_iter(state.remembered.lock().take()),
+                masks: Vec::from_iter(state.remembered.lock().take().into_iter().chain(notes)),
                 parts,
                 same_as,
                 emptied: None,

@@ -88,10 +88,12 @@ impl Uploads {
         let (base, clearing) =
             (head.last().filter(|_| wanted == Wanted::Difference), state.content.opening());
         let unclear = state.content.filtered().map_or(0, |it| it.unclear);
+        let moves_no_mask = self.notes_for(&new, &state, &[]).await?.is_empty();
         // One that has kept unclear nodes is replaced once the operator has decided about some of them.
         let unchanged = base.filter(|(_, base)| {
             came_rows + went_rows == 0
                 && new.intent.may_be_unchanged
+                && moves_no_mask
                 && base.source.traces.unclear_nodes() <= unclear
                 && state.blocks.lock().is_empty()
         });

@@ -68,10 +68,7 @@ impl Uploads {
     ) -> Result<Vec<NewChunk>, Error> {
         let mut left = Vec::new();
         for chunk in written {
-            let bytes = match chunk.file.label.bytes {
-                0 => state.unwritten.lock()[chunk.file.label.id.number as usize].clone(),
-                _ => self.read_new(&chunk.file).await?,
-            };
+            let bytes = self.read_unsaved(state, &chunk).await?;
             let (sieve, pass, core) = (sieve.clone(), pass.clone(), self.cores.clone().acquire_owned().await);
             let sift = move || {
                 let (_core, chunk) = (core, Chunk::decode(&bytes).map_err(Error::internal)?);

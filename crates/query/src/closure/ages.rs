@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessera_rdf::{IdentityHash, UNNAMED_GRAPH, graph_hash};
-use tessera_store::Id;
+use tessera_rdf::{IdentityHash, graph_hash};
 
-use super::corrections::{EditedTriple, Left, Suspect};
+use super::corrections::{EditedRow, Placed};
+use super::rivals::{Left, Values};
+use crate::Closure;
 use crate::error::Result;
-use crate::request::quads::{StoredStanding, WhichGraphs};
-use crate::{Closure, View};
+use crate::request::quads::StoredStanding;
 
 /// What the last fold of a source has noted.
 #[derive(Clone, Debug, Default)]
@@ -29,25 +29,55 @@ pub struct Ages {
 /// By the IRIs of the sources' graphs.
 pub type Bases = BTreeMap<String, Ages>;
 
-/// Something that happened no later than the base.
-#[derive(Clone, Copy)]
-pub(super) enum Age<'a> {
-    /// The row has left the head.
-    Left(&'a EditedTriple),
-    /// The value came as that row left, or later.
-    CameAsItLeft(&'a EditedTriple, &'a [&'a [u8]; 3]),
-    /// The value came before the row's edit.
-    CameBefore(&'a EditedTriple, &'a [&'a [u8]; 3]),
+/// Stands for a triple in an [`Age`].
+pub(super) fn identity(triple: [&[u8]; 3]) -> u128 {
+    IdentityHash::of(&[&triple.join(&b' ')])
 }
 
-impl Age<'_> {
-    fn hash(self, graph: u64) -> u64 {
-        let of_triple = |triple: &[&[u8]; 3]| IdentityHash::of(&[&triple.join(&b' ')]);
-        let of_row = |row: &EditedTriple| of_triple(&row.terms.each_ref().map(String::as_bytes));
+/// Something that happened no later than the base. Rows and values go by their [`identity`], and edits by the hashes of their ids.
+#[derive(Clone, Copy)]
+pub(super) enum Age {
+    Left {
+        row: u128,
+    },
+    /// The value came as that row left, or later.
+    CameAsItLeft {
+        row: u128,
+        value: u128,
+    },
+    /// Only release 0.6 noted this, for all values but those that came after.
+    CameBefore {
+        edit: u64,
+        value: u128,
+    },
+    CameAfter {
+        edit: u64,
+        value: u128,
+    },
+    /// The source had agreed with this row of the edit, and has gone back on that.
+    Turned {
+        edit: u64,
+        row: u128,
+    },
+    /// Another structure has stood in the place of one that the edit corrects.
+    Replaced {
+        edit: u64,
+        anchor: u128,
+    },
+    /// The fold was made by a later release than 0.6.
+    NotesLaterValues,
+}
+
+impl Age {
+    pub fn hash(self, graph: u64) -> u64 {
         let parts = match self {
-            Self::Left(row) => [0, of_row(row), 0],
-            Self::CameAsItLeft(row, value) => [1, of_row(row), of_triple(value)],
-            Self::CameBefore(row, value) => [2, row.batch.into(), of_triple(value)],
+            Self::Left { row } => [0, row, 0],
+            Self::CameAsItLeft { row, value } => [1, row, value],
+            Self::CameBefore { edit, value } => [2, edit.into(), value],
+            Self::CameAfter { edit, value } => [3, edit.into(), value],
+            Self::Turned { edit, row } => [4, edit.into(), row],
+            Self::Replaced { edit, anchor } => [6, edit.into(), anchor],
+            Self::NotesLaterValues => [5, 0, 0],
         };
         IdentityHash::of(&[&graph.to_le_bytes(), parts.map(u128::to_le_bytes).as_flattened()]) as u64
     }
@@ -59,77 +89,69 @@ impl Ages {
         Self { base, hashes, graph: graph_hash(iri) }
     }
 
-    pub(super) fn has(&self, age: Age) -> bool {
-        !self.hashes.is_empty() && self.hashes.binary_search(&age.hash(self.graph)).is_ok()
+    pub(super) fn has(&self, age: impl FnOnce() -> Age) -> bool {
+        !self.hashes.is_empty() && self.hashes.binary_search(&age().hash(self.graph)).is_ok()
     }
 
-    /// Of a masked `row`. What the fold has not noted is forgotten, even while the closure still knows it, so a rebuild changes no state.
-    pub(super) fn left(&self, row: &EditedTriple, standing: StoredStanding) -> Left {
+    /// Whether a `value` of the base came after an `edit` that is older than the base.
+    pub(super) fn came_after(&self, edit: u64, value: u128) -> bool {
+        match self.has(|| Age::NotesLaterValues) {
+            true => self.has(|| Age::CameAfter { edit, value }),
+            false => !self.has(|| Age::CameBefore { edit, value }),
+        }
+    }
+
+    /// Of a `row` that the head lacks. What the fold has not noted is forgotten, even while the closure still knows it, so a rebuild changes no state.
+    pub(super) fn left(&self, row: u128, standing: StoredStanding) -> Left {
         match standing.retracted_by {
             _ if standing.supplied_since.is_some() => Left::Never,
             Some(left) if left > self.base => Left::With(left),
-            _ if self.has(Age::Left(row)) => Left::Folded,
+            _ if self.has(|| Age::Left { row }) => Left::Folded,
             _ => Left::Never,
         }
     }
 }
 
 impl Closure {
-    /// The hashes that a new `base` of some `graphs` needs for some `edited` triples, given the `earlier` bases.
+    /// The hashes that a new `base` of some `graphs` needs for some `edited` rows, given the `earlier` bases.
     pub fn ages(
         &self,
         graphs: &BTreeSet<String>,
         base: u64,
-        edited: &[EditedTriple],
+        edited: &[EditedRow],
         earlier: &Bases,
     ) -> Result<Vec<u64>> {
-        let (known, unfolded, mut hashes) = (self.known_triples(edited)?, Ages::default(), Vec::new());
+        let (known, mut hashes) = (self.known_terms(edited)?, Vec::new());
         for iri in graphs {
-            let graph = match &**iri {
-                UNNAMED_GRAPH => Some(Id::UNNAMED_GRAPH),
-                _ => self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0],
-            };
-            if let Some(graph) = graph {
-                let (rows, earlier) = ((edited, &known[..]), earlier.get(iri).unwrap_or(&unfolded));
-                self.ages_in(graph, base, rows, earlier, |age| hashes.push(age.hash(graph_hash(iri))))?;
+            let mut note = |age: Age| hashes.push(age.hash(graph_hash(iri)));
+            note(Age::NotesLaterValues);
+            let placed = self.placed_in(iri, base, (edited, &known), earlier)?;
+            let mut suspects = self.anchors(&placed, base, |_| true)?.0;
+            let replaced = suspects.iter().zip(self.were_replaced(&suspects, base)?);
+            replaced.filter(|it| it.1).for_each(|it| note(it.0.replacement()));
+            suspects.extend(placed.iter().filter_map(Placed::suspect));
+            for turned in placed.iter().filter(|it| it.has_turned()) {
+                note(Age::Turned { edit: turned.row.edit.batch, row: turned.identity() });
             }
+            suspects
+                .iter()
+                .filter(|it| it.left != Left::Never)
+                .for_each(|it| note(Age::Left { row: it.identity }));
+            // The return of a blank node's row counts too, though it has no rivals of its own.
+            let masks = placed.iter().filter(|it| !it.adds).map(|it| (it, it.identity()));
+            masks
+                .filter(|(it, row)| it.ages.left(*row, it.standing) != Left::Never)
+                .for_each(|(_, row)| note(Age::Left { row }));
+            self.for_each_value(&suspects, Values::Of(base), |position, value| {
+                let suspect = &suspects[position];
+                if suspect.came_as_it_left(value) {
+                    note(Age::CameAsItLeft { row: suspect.identity, value: value.identity });
+                }
+                if suspect.came_after_edit(value) {
+                    note(Age::CameAfter { edit: suspect.edit.batch, value: value.identity });
+                }
+            })?;
         }
         Ok(hashes)
-    }
-
-    fn ages_in(
-        &self,
-        graph: Id,
-        base: u64,
-        (edited, known): (&[EditedTriple], &[(usize, [Id; 3])]),
-        earlier: &Ages,
-        mut note: impl FnMut(Age),
-    ) -> Result<()> {
-        let mut standings = vec![StoredStanding::default(); known.len()];
-        for (at, _, standing) in
-            self.standings_at(base, known.iter().map(|it| (it.1, WhichGraphs::One(graph))))?
-        {
-            standings[at] = standing;
-        }
-        let mut suspects = Vec::new();
-        for (&(at, triple), standing) in known.iter().zip(standings) {
-            let (row, left) = (&edited[at], earlier.left(&edited[at], standing));
-            if left != Left::Never {
-                note(Age::Left(row));
-            }
-            if left != Left::Never || row.sequence < base {
-                suspects.extend(Suspect::of(at, (triple, graph), left, row, earlier));
-            }
-        }
-        self.for_each_value(&suspects, Some((graph, base)), |suspect, value, since, _| {
-            let (row, is_named) = (suspect.edited, suspect.pattern[0].is_some());
-            if suspect.came_as_it_left(value, since) {
-                note(Age::CameAsItLeft(row, value));
-            }
-            if is_named && row.sequence < base && !suspect.came_after_edit(value, since) {
-                note(Age::CameBefore(row, value));
-            }
-        })?;
-        Ok(())
     }
 }

@@ -218,6 +218,11 @@ impl Closure {
         self.count_up_to([None; 3], Vec::from_iter(self.key_of_graph(iri)?), enough)
     }
 
+    /// That of the graph with this `iri`, which may stand for the unnamed one.
+    pub(super) fn key_of_iri(&self, iri: &str) -> Result<Option<Id>> {
+        self.key_of_graph(Some(iri).filter(|it| *it != tessera_rdf::UNNAMED_GRAPH))
+    }
+
     fn key_of_graph(&self, iri: Option<&str>) -> Result<Option<Id>> {
         let Some(iri) = iri else { return Ok(Some(Id::UNNAMED_GRAPH)) };
         Ok(self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0])

@@ -18,8 +18,11 @@ pub(crate) mod mentions;
 pub(crate) mod names;
 pub(crate) mod orphans;
 pub(crate) mod pages;
+mod rivals;
 pub(crate) mod search;
 mod statistics;
+pub(crate) mod structures;
+mod successors;
 mod supplied;
 pub(crate) mod totals;
 mod triples;
@@ -172,6 +175,19 @@ impl Closure {
     /// The key in `view` of each of `terms`, if the closure knows the term.
     pub fn keys(&self, view: View, terms: &[&[u8]]) -> Result<Vec<Option<Id>>> {
         self.keys_for(view, terms, &[])
+    }
+
+    /// The same in [`View::Asserted`], for terms of which only the [`hashes`](tessera_rdf::term_hash) are left.
+    pub(crate) fn keys_by_hash(&self, hashes: &[u64]) -> Result<Vec<Option<Id>>> {
+        let mut by_owner = BTreeMap::<usize, Vec<u64>>::new();
+        hashes
+            .iter()
+            .for_each(|it| by_owner.entry(self.layout().partition_of_hash(*it)).or_default().push(*it));
+        let replies =
+            self.ask(by_owner.into_iter().map(|(owner, own)| (owner, Request::IdsByHash(own))).collect())?;
+        let found = replies.into_iter().flat_map(|reply| expect_reply!(reply, Reply::IdsByHash(ids) => ids));
+        let found = hashbrown::HashMap::<u64, Id>::from_iter(found);
+        Ok(hashes.iter().map(|it| found.get(it).copied()).collect())
     }
 
     /// [`Closure::keys`] of terms that are about to be used in `patterns`, in which each is given by its position.

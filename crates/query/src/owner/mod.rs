@@ -73,15 +73,14 @@ pub fn answer(
         }
         Request::CliqueRanges => Reply::CliqueRanges(cliques::ranges(partition)),
         Request::Draw(patterns) => Reply::Draw(counts::draw(layout, partition, patterns)),
+        Request::IdsByHash(hashes) => Reply::IdsByHash(partition.ids_by_hash(hashes)),
         Request::TermCount => Reply::TermCount(partition.term_count()),
         Request::HubAliases => {
             let mut cliques = CliqueCounter::new(partition);
             let counts = layout.hubs.keys().map(|&hub| (hub, cliques.of(hub) - 1));
             Reply::HubAliases(counts.filter(|&(_, aliases)| aliases > 0).collect())
         }
-        Request::Texts(view, ids, bytes_max) => {
-            Reply::Texts(texts(layout, partition, *view, ids, *bytes_max))
-        }
+        Request::Texts(view, ids, most) => Reply::Texts(texts(layout, partition, *view, ids, *most)),
         Request::Scan(order, span) => {
             let (mut reader, mut rest) = (partition.reader(*order), *span);
             let (mut page, mut entries) = (Vec::new(), Vec::new());

@@ -8,8 +8,8 @@ use tessera_store::{Cause, Change, Entry, Id, Order, Partition, Quad, QuadReader
 use crate::Reply;
 use crate::request::pattern::{is_match, span};
 use crate::request::quads::{
-    CANDIDATES_MAX, EffectPage, EffectRequest, FIRST_QUAD, GraphFilter, GraphSizes, QuadPage, QuadRequest,
-    StoredStanding, WhichGraphs,
+    EffectPage, EffectRequest, FIRST_QUAD, GraphFilter, GraphSizes, QuadPage, QuadRequest, StoredStanding,
+    WhichGraphs,
 };
 
 /// How many quads an owner looks at for one reply.
@@ -51,27 +51,29 @@ impl QuadRequest {
         QuadPage { done: 1, ..page }
     }
 
-    /// Each pattern has a subject and a predicate. A page ends only between patterns.
+    /// Each pattern has a subject and a predicate.
     fn supplied(&self, partition: &Partition, graph: Id, release: u64) -> QuadPage {
-        let mut page = QuadPage { found: Vec::new(), done: 0, from: FIRST_QUAD, work: 0 };
+        let mut page = QuadPage { found: Vec::new(), done: 0, from: self.from, work: 0 };
         let mut reader = self.graphs.reader(partition);
         for &(position, pattern) in &self.patterns {
-            let found_max = page.found.len() + CANDIDATES_MAX;
-            let history = reader.history(span(Order::BySubject, pattern)).inspect(|_| page.work += 1);
-            let mut history = history.filter(|it| it.graph == graph).peekable();
-            while page.found.len() < found_max
-                && let Some(&Quad { triple, .. }) = history.peek()
-            {
-                let stamps = std::iter::from_fn(|| history.next_if(|it| it.triple == triple));
-                if StoredStanding::through(release, stamps.map(|it| it.stamp)).supplied_since.is_some() {
+            let span = span(Order::BySubject, pattern);
+            let mut history = reader.history(Span { start: span.start.max(page.from.0), ..span }).peekable();
+            while let Some(&Quad { triple, .. }) = history.peek() {
+                if page.found.len() >= self.found_max.max(1) || page.work >= PAGE_WORK_MAX {
+                    return QuadPage { from: (triple, Id::MIN), ..page };
+                }
+                page.work += 1;
+                let quads = std::iter::from_fn(|| history.next_if(|it| it.triple == triple));
+                let stamps = quads.filter(|it| it.graph == graph).map(|it| it.stamp);
+                let StoredStanding { supplied_since, last_left, .. } =
+                    StoredStanding::through(release, stamps);
+                let has_left = supplied_since.is_none() && last_left.is_some();
+                if if let GraphFilter::LeftBy(..) = self.graphs { has_left } else { supplied_since.is_some() }
+                {
                     page.found.push((position, triple.triple(Order::BySubject), graph));
                 }
             }
-            drop(history);
-            page.done += 1;
-            if page.found.len() >= self.found_max || page.work >= PAGE_WORK_MAX {
-                break;
-            }
+            (page.done, page.from) = (page.done + 1, FIRST_QUAD);
         }
         page
     }
@@ -79,7 +81,9 @@ impl QuadRequest {
     pub(crate) fn answer(&self, partition: &Partition) -> QuadPage {
         match self.graphs {
             GraphFilter::DeletedWithBlankNodesOutside(_) => return self.deleted(partition),
-            GraphFilter::SuppliedAt(graph, release) => return self.supplied(partition, graph, release),
+            GraphFilter::SuppliedAt(graph, release) | GraphFilter::LeftBy(graph, release) => {
+                return self.supplied(partition, graph, release);
+            }
             _ => {}
         }
         let mut page = QuadPage { found: Vec::new(), done: 0, from: self.from, work: 0 };
@@ -188,7 +192,15 @@ impl StoredStanding {
                 Self { supplied_since: since(self.supplied_since, true), retracted_by: None, ..self }
             }
             Cause::Retraction => {
-                Self { supplied_since: None, retracted_by: self.retracted_by.or(Some(sequence)), ..self }
+                let last_left = self.supplied_since.map(|_| sequence).or(self.last_left);
+                let last_came = self.supplied_since.or(self.last_came);
+                Self {
+                    supplied_since: None,
+                    retracted_by: self.retracted_by.or(Some(sequence)),
+                    last_left,
+                    last_came,
+                    ..self
+                }
             }
         }
     }

@@ -109,6 +109,8 @@ pub enum Request {
     PredicatesByObject(Span),
     /// A page of the distinct subjects or objects of some predicates.
     Ends(EndsRequest),
+    /// The ids of the terms with some hashes.
+    IdsByHash(Vec<u64>),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -234,6 +236,8 @@ pub enum Reply {
     CliqueRanges(Vec<std::ops::Range<u32>>),
     /// The ends, and where to go on.
     Ends(EndsPage),
+    /// Each after its hash.
+    IdsByHash(Vec<(u64, Id)>),
 }
 
 impl Reply {
@@ -251,6 +255,7 @@ impl Reply {
             Self::FewMatches(found) => triples(found),
             Self::Representatives(items) | Self::Predicates(items) => items.len(),
             Self::Sizes(items) => items.len(),
+            Self::IdsByHash(items) => items.len(),
             Self::Standings(items) => items.len(),
             Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
             Self::Texts((_, items)) => items.len(),

@@ -10,9 +10,6 @@ use crate::Pattern;
 /// A triple that matches the pattern at some position, and a graph that holds it.
 pub(crate) type QuadMatch = (usize, [Id; 3], Id);
 
-/// So many triples are looked at for the rival of a correction's row.
-pub(crate) const CANDIDATES_MAX: usize = 1024;
-
 /// Before all quads.
 pub(crate) const FIRST_QUAD: (Entry, Id) = (Span::ALL.start, Id::MIN);
 
@@ -28,8 +25,10 @@ pub(crate) enum GraphFilter {
     WithBlankNodesIn(Id),
     /// All but these, and there only the triples with a blank node that have been deleted, and that a withdrawal may bring back.
     DeletedWithBlankNodesOutside([Option<Id>; 2]),
-    /// One graph, and there the triples of the release with this sequence, masked or not. Each pattern gets only the first [`CANDIDATES_MAX`].
+    /// One graph, and there the triples of the release with this sequence, masked or not.
     SuppliedAt(Id, u64),
+    /// The same, but those that an earlier release had, and that one lacks.
+    LeftBy(Id, u64),
 }
 
 impl GraphFilter {
@@ -42,7 +41,9 @@ impl GraphFilter {
         match self {
             Self::All | Self::Named | Self::DeletedWithBlankNodesOutside(_) => None,
             Self::Among(graphs) => Some(graphs),
-            Self::WithBlankNodesIn(graph) | Self::SuppliedAt(graph, _) => Some(std::slice::from_ref(graph)),
+            Self::WithBlankNodesIn(graph) | Self::SuppliedAt(graph, _) | Self::LeftBy(graph, _) => {
+                Some(std::slice::from_ref(graph))
+            }
         }
     }
 
@@ -51,7 +52,9 @@ impl GraphFilter {
             Self::All => true,
             Self::Named => graph != Id::UNNAMED_GRAPH,
             Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
-            Self::WithBlankNodesIn(only) | Self::SuppliedAt(only, _) => graph == *only,
+            Self::WithBlankNodesIn(only) | Self::SuppliedAt(only, _) | Self::LeftBy(only, _) => {
+                graph == *only
+            }
             Self::DeletedWithBlankNodesOutside(others) => !others.contains(&Some(graph)),
         }
     }
@@ -140,4 +143,14 @@ pub struct StoredStanding {
     pub(crate) supplied_since: Option<u64>,
     /// The last release that has taken it out of the head.
     pub(crate) retracted_by: Option<u64>,
+    /// The last release before which the head had it, and after which not, even if it is back.
+    pub(crate) last_left: Option<u64>,
+    /// Since when it had then been supplied.
+    pub(crate) last_came: Option<u64>,
+}
+
+impl StoredStanding {
+    pub(crate) fn is_asserted(&self) -> bool {
+        self.edit.map_or(self.supplied_since.is_some(), |it| it.1)
+    }
 }

@@ -32,7 +32,9 @@ impl Catalog {
             self.record_batch(id, Batch { sequence, link, version, withdrawn, ..Batch::clone(batch) });
         }
         for id in &contents.withdrawn {
-            if let Some(batch) = self.batch(id).ok().filter(|it| it.withdrawn.is_none() && !it.is_final()) {
+            if let Some(batch) =
+                self.batch(id).ok().filter(|it| it.withdrawn.is_none() && it.may_leave_in_draft())
+            {
                 self.record_batch(id, Batch { withdrawn: Some(version), ..batch.clone() });
             }
         }
@@ -297,8 +299,9 @@ impl Catalog {
         self.check_zones()?;
         self.check_none_rests_on(id, self.inputs.batches.iter())?;
         let is_published = batch.version <= self.latest().version;
-        match (batch.is_final() && !planted("withdrawn-base"), self.is_batch_lost(batch), &self.inputs.purge)
-        {
+        let is_final = batch.is_final() && (!batch.is_retirable(id) || self.is_batch_lost(batch));
+        let is_separable = !is_final && batch.source.traces.is_separable();
+        match (is_final && !planted("withdrawn-base"), self.is_batch_lost(batch), &self.inputs.purge) {
             (true, false, _) => return Err(batch.refusal_to_withdraw(id)),
             (true, true, Some(_)) => return Err(Refusal::PurgeNeeds(id.to_owned())),
             (false, true, Some(_)) if is_published => return Err(Refusal::PurgeNeeds(id.to_owned())),
@@ -313,7 +316,7 @@ impl Catalog {
         let is_base = batch.folded.is_some_and(|it| it.covered_in.is_none()) || batch.purged_in().is_some();
         self.record_batch(id, batch);
         self.set_back_for_withdrawal(id)?;
-        if is_base {
+        if is_base && !is_separable {
             self.give_up_base(id);
         }
         self.give_up_if_lost(id);

@@ -241,6 +241,7 @@ impl Batch {
             + traces.emptied.as_ref().map_or(0, |it| size_of_val(&**it) + size_of_val(&*it.cleared))
             + traces.parent.as_ref().map_or(0, |it| STRING_BYTES + it.id().map_or(0, str::len))
             + size_of_val(&*traces.ages)
+            + traces.notes().map(tessera_api::Notes::bytes).sum::<usize>()
             + size_of_val(&*traces.parts)
             + traces.same_as.as_ref().map_or(0, |it| it.len())
             + chunks
@@ -250,6 +251,21 @@ impl Batch {
     /// The version of the last purge that has rewritten it as a live batch.
     pub fn purged_in(&self) -> Option<u64> {
         self.purged?.version.filter(|version| *version > 0)
+    }
+
+    /// Whether it is a correction that a purge has rewritten. It is final, but can be *retired*: what it adds goes, and its masks end.
+    pub fn is_retirable(&self, id: &str) -> bool {
+        self.source.traces.is_purged_correction() && !self.is_erasure(id) && self.purged_in().is_some()
+    }
+
+    /// Whether it was withdrawn after a purge had rewritten it.
+    pub fn is_retired(&self) -> bool {
+        self.source.traces.is_purged_correction() && self.withdrawn.is_some() && self.purged_in().is_some()
+    }
+
+    /// Whether a draft can take it out of the live data.
+    pub fn may_leave_in_draft(&self) -> bool {
+        !self.is_final() || (self.purged_in().is_some() && self.source.traces.is_separable())
     }
 
     /// Whether purges have taken any triples out of it.

@@ -76,7 +76,7 @@ pub struct Args {
     /// The files are edits, and so may add to the graph of a source
     #[arg(long, conflicts_with = "replace")]
     edit: bool,
-    /// Why these edits or patches are sent. `tessera corrections` shows that, until a purge
+    /// Why these edits or patches are sent. `tessera corrections` shows that
     #[arg(long, value_name = "TEXT", conflicts_with = "replace")]
     reason: Option<String>,
     /// Apply a file that has been saved before anew. With --replace, end the edits of the graph

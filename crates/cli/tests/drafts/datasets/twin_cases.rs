@@ -119,3 +119,24 @@ fn the_numbers_of_runs_count_no_hidden_work() {
     }
     bare.assert_told_the_same(&full, "at the end");
 }
+
+#[test]
+fn a_sender_that_may_not_read_its_graph_is_not_told_of_purged_corrections() {
+    let answers = ["hiv", "flu"].map(|deleted| {
+        let mut twin = Twin::start("");
+        let token = twin.site.ok("token --role write --name lab --dataset open --graphs x:secret", "");
+        twin.token = format!("Bearer {}", token.trim());
+        let send = |twin: &mut Twin, day: &str| {
+            let rows = format!("<x:ada> <x:has> <x:hiv> . <x:lab> <x:day> <x:{day}> .");
+            twin.fetch(&format!("PUT /batches/{day}?graph=x:secret&replace=true"), TURTLE, &rows)
+        };
+        send(&mut twin, "monday");
+        twin.site.update("", &format!("DELETE DATA {{ GRAPH :secret {{ :ada :has :{deleted} }} }}"));
+        twin.site.ok("admin purge", "");
+        send(&mut twin, "tuesday")
+    });
+    assert!(
+        answers.iter().all(|it| it.contains(r#""triples":2"#) && !it.contains("corrections")),
+        "{answers:?}"
+    );
+}

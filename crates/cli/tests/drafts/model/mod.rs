@@ -95,6 +95,10 @@ impl History {
         let output = command.wait_with_output().unwrap();
         let (is_done, said) = (output.status.success(), String::from_utf8_lossy(&output.stderr));
         print!("{said}{}", String::from_utf8_lossy(&output.stdout));
+        // That check is the last, and has a model of its own.
+        if said.contains("new conflict") && verdict != Verdict::Refused {
+            return self.attempt(Verdict::Done, &format!("{words} --force"), last);
+        }
         assert!(verdict == Verdict::DoneOrRefused || is_done == (verdict != Verdict::Refused), "{said}");
         self.verdicts.insert(verdict);
         is_done
