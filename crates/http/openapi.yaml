@@ -1948,6 +1948,7 @@ components:
         pending_rules: { type: boolean, description: Whether the rules differ from those of the latest version. }
         unfinished_purge: { type: boolean, description: "Whether a purge has failed or was cancelled, and none has been accepted since. What it was to erase is still on the disks." }
         erasures_to_repeat: { type: integer, description: "Only from GET /status: how many erasures a release up to 0.5 has made, until POST /admin/erasures-repeated." }
+        restored_version: { type: integer, description: "The version that the last restore has published, or 0. That restore had just the batches of this or an earlier version." }
         unfinished_restore: { type: boolean, description: "Whether a restore has begun and not finished, so that queries get 503." }
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }

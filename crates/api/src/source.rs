@@ -81,6 +81,9 @@ pub struct Traces {
     pub emptied: Option<Box<EmptiedGraphs>>,
     /// If it is a release, the head that it was judged by. Release 0.6 did not record that.
     pub parent: Option<Box<Parent>>,
+    /// Whether the sender of a release has asked to end the edits. A source's first release ends them unasked.
+    #[serde(default)]
+    pub is_reset_asked: bool,
 }
 
 /// What a source had when a release was judged.

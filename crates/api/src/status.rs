@@ -36,6 +36,8 @@ pub struct Status {
     /// Whether a restore has begun and not finished, so that queries get 503.
     #[serde(default)]
     pub unfinished_restore: bool,
+    /// The version that the last restore has published, or 0. It has every batch of this or an earlier version, and no other.
+    pub restored_version: u64,
     /// The run in progress.
     pub run: Option<u64>,
     /// The run that was started last, whether or not it has ended.

@@ -64,7 +64,7 @@ impl Place {
 }
 
 /// Where a chunk is.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoredChunk {
     /// That of its file in `chunks/`, and so the file's name.
     pub checksum: String,
@@ -75,7 +75,7 @@ pub struct StoredChunk {
     pub(crate) part: Option<Part>,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub range: Range<u64>,
     pub checksum: String,

@@ -10,8 +10,8 @@ use tessera_rdf::Chunk;
 
 use crate::calls::Calls;
 use crate::manifest::{Index, Page};
-use crate::store::{drafted_name, has_checksum, is_checksum};
-use crate::{Archive, Place, StoredChunk};
+use crate::store::{drafted_name, has_checksum, if_readable, is_checksum};
+use crate::{Archive, Manifest, Place, StoredChunk};
 
 const READS_AT_ONCE: usize = 8;
 const SMALL_PAGE_RECORDS: u64 = 512;
@@ -176,30 +176,33 @@ impl Archive {
             .flat_map(|index| &index.pages)
             .filter(|page| !garbage.pages_read.contains(&page.checksum));
         let new = BTreeMap::from_iter(new.map(|page| (&page.checksum, page.clone())));
-        self.read_pages(&Vec::from_iter(new.into_values()), |page, chunks| {
-            garbage.pages.remove(&page.checksum);
-            garbage.pages_read.extend(chunks.is_some().then(|| page.checksum.clone()));
-            for StoredChunk { checksum, bytes, part } in chunks.into_iter().flatten() {
-                if garbage.chunks.remove(&checksum) {
-                    garbage.spared_bytes += bytes;
+        Self::read_pages(
+            &Vec::from_iter(new.into_values()),
+            |page| self.page_if_sound(page),
+            |page, chunks| {
+                garbage.pages.remove(&page.checksum);
+                garbage.pages_read.extend(chunks.is_some().then(|| page.checksum.clone()));
+                for StoredChunk { checksum, bytes, part } in chunks.into_iter().flatten() {
+                    if garbage.chunks.remove(&checksum) {
+                        garbage.spared_bytes += bytes;
+                    }
+                    let (own, own_bytes) =
+                        part.map_or((checksum, bytes), |it| (it.checksum, it.range.end - it.range.start));
+                    if garbage.used.insert(own) {
+                        garbage.used_bytes += own_bytes;
+                    }
                 }
-                let (own, own_bytes) =
-                    part.map_or((checksum, bytes), |it| (it.checksum, it.range.end - it.range.start));
-                if garbage.used.insert(own) {
-                    garbage.used_bytes += own_bytes;
-                }
-            }
-        })
+            },
+        )
     }
 
-    /// Gives `take` the chunks that each page names, or `None` if it is missing or damaged.
+    /// Gives `take` the chunks that each page names, or `None` if `read` finds no page.
     fn read_pages(
-        &self,
         pages: &[Page],
+        read: impl Fn(&Page) -> anyhow::Result<Option<Manifest>> + Sync,
         mut take: impl FnMut(&Page, Option<Vec<StoredChunk>>),
     ) -> anyhow::Result<()> {
-        let read =
-            |page: &Page| Ok(self.page_if_sound(page)?.map(|it| it.chunks.into_values().flatten().collect()));
+        let read = |page: &Page| Ok(read(page)?.map(|it| it.chunks.into_values().flatten().collect()));
         // The page of a volume takes megabytes.
         let is_small =
             |page: &Page| page.through.sequence.saturating_sub(page.after.sequence) <= SMALL_PAGE_RECORDS;
@@ -231,7 +234,8 @@ impl Archive {
         rotten: &HashSet<String>,
     ) -> anyhow::Result<HashSet<String>> {
         let (sizes, mut unsound) = (self.chunk_sizes()?, HashSet::new());
-        self.read_pages(&index.pages, |page, mut chunks| {
+        let read = |page: &Page| Ok(if_readable(self.page_if_sound(page))?.flatten());
+        Self::read_pages(&index.pages, read, |page, mut chunks| {
             chunks.iter_mut().for_each(|all| {
                 all.retain(|it| sizes.get(&it.checksum) != Some(&it.bytes) || rotten.contains(&it.checksum))
             });

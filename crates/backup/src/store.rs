@@ -150,7 +150,7 @@ impl Archive {
 
     /// Whether a chunk is here and reads well. It is an error if the place does not say.
     pub(crate) fn is_sound(&self, chunk: &StoredChunk) -> anyhow::Result<bool> {
-        Ok(if_sound(self.chunk(chunk))?.is_some())
+        Ok(if_readable(if_sound(self.chunk(chunk)))?.flatten().is_some())
     }
 
     /// Adds some chunks as one file.
@@ -351,6 +351,15 @@ fn insisting(read: impl Fn() -> anyhow::Result<Bytes>) -> anyhow::Result<Bytes> 
 pub(crate) fn if_sound<T>(read: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
     match read {
         Err(error) if error.is::<Damaged>() || is_missing(&error) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// `None` if the system does not give the file's bytes. It may be sound, so that justifies writing it again, and nothing else.
+pub(crate) fn if_readable<T>(read: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    let fault = |error: &anyhow::Error| error.chain().find_map(|it| disk::Fault::of(it.downcast_ref()?));
+    match read {
+        Err(error) if fault(&error) == Some(disk::Fault::Unreadable) => Ok(None),
         read => read.map(Some),
     }
 }

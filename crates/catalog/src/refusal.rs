@@ -137,9 +137,29 @@ pub enum Refusal {
     )]
     ReplacedSince { lost: String, by: String },
     #[error(
-        "release {by} has only what changed in a head without the lost {lost}; say --accept-data-loss to leave such changes out, and then send that release once more, with --again"
+        "release {by} has only what changed in a head without the lost {lost}; say --accept-data-loss to leave such changes out, and then send that source's latest release if it was among them"
     )]
     ComparedWithout { lost: String, by: String },
+    #[error(
+        "the lost release {lost} has only what changed since {base}, which the cluster has withdrawn; say --accept-data-loss to restore such releases as withdrawn, and then send that source's latest release"
+    )]
+    BaseWithdrawn { lost: String, base: String },
+    #[error(
+        "release {by} was saved as the first of its source, and so ends lost corrections such as {lost}; say --accept-data-loss to go on, and then repeat those under new ids"
+    )]
+    EndsCorrection { lost: String, by: String },
+    #[error(
+        "release {by} was saved since the fork, and may have rows that the lost correction {lost} had deleted and purged; say --keep-lost-batches to go on, and then repeat such corrections under new ids"
+    )]
+    MaskedBefore { lost: String, by: String },
+    #[error(
+        "to repeat a lost purge would destroy the tagged versions {0}, which no backup has; keep a copy of the disks if you need those, and say --accept-data-loss to go on"
+    )]
+    DropsTags(String),
+    #[error(
+        "the backup has both sides of a forked history, and the other side has withdrawn, folded or purged what release {0} has to follow; salvage from the disks of one side"
+    )]
+    TwoHeads(String),
     #[error("a later request of an operator, or a new leader, has ended this request's turn")]
     TurnIsOver,
     #[error(
@@ -293,6 +313,11 @@ impl Refusal {
                 | Self::StillLost(_)
                 | Self::ReplacedSince { .. }
                 | Self::ComparedWithout { .. }
+                | Self::BaseWithdrawn { .. }
+                | Self::EndsCorrection { .. }
+                | Self::MaskedBefore { .. }
+                | Self::DropsTags(_)
+                | Self::TwoHeads(_)
                 | Self::RemovedSince { .. }
                 | Self::TwoHistories(_)
                 | Self::TwoOrders(_)

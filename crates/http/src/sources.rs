@@ -37,6 +37,8 @@ pub(crate) async fn list(
     draft: InDraft,
 ) -> Result<Json<Vec<ListedSource>>, Problem> {
     let (node, catalog) = (&uploads.node, uploads.node.catalog().await?);
+    // A sender takes a release for saved if it finds it to be the head.
+    catalog.check_none_awaited()?;
     let (sources, view) =
         (uploads.sources(&catalog, draft.name()).await?, catalog.clone().with_draft(draft.name()));
     let heads = match graph.as_deref() {

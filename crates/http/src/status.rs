@@ -51,7 +51,15 @@ pub(crate) async fn cluster(
         let failure = reading.dataset.as_ref().and_then(|name| catalog.dataset(name).ok()?.failure());
         let (version, failed_datasets) =
             (catalog.latest().version, failure.iter().map(Refusal::to_string).collect());
-        return Ok(Json(Status { version, triples, rules, failed_datasets, ..Status::default() }));
+        let restored_version = catalog.restored_version();
+        return Ok(Json(Status {
+            version,
+            triples,
+            rules,
+            failed_datasets,
+            restored_version,
+            ..Status::default()
+        }));
     }
     Ok(Json(Status {
         erasures_to_repeat: uploads.erasures_to_repeat(&catalog).await,
@@ -102,6 +110,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         last_run: catalog.runs.reports().get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,
         unfinished_restore: catalog.is_restoring(),
+        restored_version: catalog.restored_version(),
         lost_batches: catalog.lost_batches(),
         batch_copies: catalog.settings.copies().batch,
         segment_copies: catalog.settings.copies().segment,

@@ -224,7 +224,9 @@ impl Uploads {
 
     async fn check_names_none(&self, id: &str, later: &[(String, Arc<Batch>)]) -> Result<(), Error> {
         let later = later.iter().filter(|(_, it)| {
-            let may_name_nodes = it.source.kind == BatchKind::Patch || it.source.traces.request.is_some();
+            let may_name_nodes = it.source.kind == BatchKind::Patch
+                || it.is_difference()
+                || it.source.traces.request.is_some();
             may_name_nodes && it.withdrawn.is_none()
         });
         let chunks = later.flat_map(|(other, it)| it.chunks.iter().map(move |chunk| (other, *chunk)));

@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_api::SettingKind;
-use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Event, InputCommand, Refusal, SettingCommand};
+use tessera_catalog::{
+    ArchiveClaim, ArchiveNote, Catalog, Content, Event, InputCommand, Purpose, Refusal, SettingCommand,
+};
 use tessera_failpoints::failpoint;
 use tessera_node::now_ms;
 use tokio::sync::{Notify, watch};
@@ -286,14 +288,23 @@ impl Leader {
     }
 
     pub async fn add_backup(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
-        let (read_at_ms, catalog) = (now_ms(), self.catalog().await?);
-        catalog.check_serving()?;
-        ensure!(!catalog.is_restoring(), Refusal::Restoring);
-        let (archiver, place) = (&self.archiver, &self.place);
-        // What has seemed to be missing may have been sought in the empty folder below a mount.
-        archiver.open(place).await?;
-        let writer = Writer { archiver, place, archive, catalog: &catalog, known: &mut memory.known };
-        let index = writer.write_pages().boxed().await?;
+        // To hold the chunks takes two commits, which most backups are too short to need.
+        let mut hold = None;
+        let (read_at_ms, catalog, index) = loop {
+            let (read_at_ms, catalog) = (now_ms(), self.catalog().await?);
+            catalog.check_serving()?;
+            ensure!(!catalog.is_restoring(), Refusal::Restoring);
+            let (archiver, place) = (&self.archiver, &self.place);
+            // What has seemed to be missing may have been sought in the empty folder below a mount.
+            archiver.open(place).await?;
+            let writer = Writer { archiver, place, archive, catalog: &catalog, known: &mut memory.known };
+            match writer.write_pages().boxed().await {
+                Err(_) if hold.is_none() && has_dropped_chunks(&catalog, &*self.catalog().await?) => {
+                    hold = Some(archiver.node.consensus.open(Purpose::Backup).await?);
+                }
+                index => break (read_at_ms, catalog, index?),
+            }
+        };
         if index != memory.known.index || memory.is_last_damaged {
             self.catalog().await?;
             let (order, version) =
@@ -322,4 +333,9 @@ impl Leader {
         })
         .await
     }
+}
+
+fn has_dropped_chunks(before: &Catalog, now: &Catalog) -> bool {
+    let mut chunks = before.files.recorded().iter().filter(|(_, file)| file.content == Content::Chunk);
+    chunks.any(|(id, _)| !now.files.recorded().contains_key(id))
 }

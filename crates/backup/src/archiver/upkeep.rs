@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use super::leader::{LOOK_EVERY, Leader, Memory, PAUSE};
 use super::without_keys;
 use super::writer::{Known, read_page};
+use crate::store::if_readable;
 use crate::{Archive, StoredChunk};
 
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
@@ -139,7 +140,12 @@ impl Leader {
         let archive = &self.archiver.open(&self.place).await?;
         let mut memory = self.memory.lock().await;
         let (last, mut places) = (memory.last.clone(), Vec::from_iter(0..memory.known.index.pages.len()));
-        if archive.with(move |it| it.last_sound_index(last.as_slice())).await?.is_none() {
+        if archive
+            .with(move |it| if_readable(it.last_sound_index(last.as_slice())))
+            .await?
+            .flatten()
+            .is_none()
+        {
             memory.is_last_damaged = true;
             self.add_backup(archive, &mut memory).await?;
         }
@@ -153,7 +159,7 @@ impl Leader {
         };
         for place in places {
             let Some(page) = self.memory.lock().await.known.index.pages.get(place).cloned() else { continue };
-            let files = read_page(archive, &page).await?.map(|it| {
+            let files = if_readable(read_page(archive, &page).await)?.flatten().map(|it| {
                 HashSet::<_>::from_iter(it.chunks.into_values().flatten().map(|it| (it.checksum, it.bytes)))
             });
             let (is_page_sound, mut rotten) = (files.is_some(), HashSet::new());

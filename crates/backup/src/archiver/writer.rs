@@ -12,11 +12,14 @@ use super::Archiver;
 use super::chunks::Archived;
 use super::spans::{Span, spans};
 use crate::manifest::{Index, Page};
-use crate::store::checksum;
+use crate::store::{checksum, if_readable};
 use crate::{Archive, Chunks, Manifest};
 
 /// Under this id, which no batch can have, a page lists the file of its volume. Only its own cluster has a use for that.
 pub(super) const VOLUME: &str = "";
+
+/// Of the pages that are complete, so many chunks are remembered in case their pages change before the backup ends. That is some 50 MB.
+const WRITTEN_CHUNKS_MAX: usize = 1 << 18;
 
 /// What the leader knows to be in the archive. It outlasts a try that fails, so the next one goes on from there.
 #[derive(Default)]
@@ -29,7 +32,9 @@ pub(super) struct Known {
     of_drafts: Archived,
     /// The chunks of the page that is being written.
     of_page: Archived,
-    /// The last purge, when those two were last used.
+    /// The chunks that have been written since the last backup.
+    written: Archived,
+    /// The last purge, when those three were last used.
     purge: LastPurge,
     /// The files that the last backup names, and that are missing or damaged.
     unsound: HashSet<String>,
@@ -53,13 +58,15 @@ impl Known {
     /// Another backup is complete.
     pub fn go_on_from(&mut self, index: Index) {
         self.pages = index.pages.iter().map(|page| (page.key.clone(), page.checksum.clone())).collect();
-        (self.index, self.unsound) = (index, HashSet::new());
+        (self.index, self.unsound, self.written) = (index, HashSet::new(), Archived::new());
     }
 
     /// The chunks that a page of the last backup names, if a new one may too. A pack from before a purge may hold what that has erased.
     async fn chunks_in(&self, archive: &Arc<Archive>, page: &Page) -> anyhow::Result<Archived> {
-        let mut chunks =
-            read_page(archive, page).await?.map(|it| it.chunks_by_checksum()).unwrap_or_default();
+        let mut chunks = if_readable(read_page(archive, page).await)?
+            .flatten()
+            .map(|it| it.chunks_by_checksum())
+            .unwrap_or_default();
         chunks.retain(|_, it| {
             !self.unsound.contains(&it.checksum) && (it.part.is_none() || self.index.purge == self.purge)
         });
@@ -86,7 +93,7 @@ impl Writer<'_> {
     pub async fn write_pages(mut self) -> anyhow::Result<Index> {
         let purge = self.catalog.inputs.last_purge();
         if std::mem::replace(&mut self.known.purge, purge) != purge {
-            (self.known.of_drafts, self.known.of_page) = Default::default();
+            (self.known.of_drafts, self.known.of_page, self.known.written) = Default::default();
         }
         let mut pages = Vec::new();
         for Span { volume, key } in spans(self.catalog) {
@@ -116,6 +123,9 @@ impl Writer<'_> {
         let checksum = self.archive.with(|archive| archive.add_page(content.into())).await?;
         self.known.pages.insert(key.to_owned(), checksum);
         self.known.of_page.clear();
+        if self.known.written.len() > WRITTEN_CHUNKS_MAX {
+            self.known.written.clear();
+        }
         self.archiver.files_written.fetch_add(1, Relaxed);
         Ok(())
     }
@@ -173,15 +183,15 @@ impl Writer<'_> {
 
     /// Has those written that are not known to be there.
     async fn chunks_of(&mut self, batches: &[(String, Arc<Batch>)]) -> anyhow::Result<Chunks> {
-        let (Known { of_drafts, of_page, .. }, catalog) = (&mut *self.known, self.catalog);
-        let find = |of_page: &Archived, chunk| {
+        let (Known { of_drafts, of_page, written, .. }, catalog) = (&mut *self.known, self.catalog);
+        let find = |written: &Archived, chunk| {
             let checksum = checksum_of(catalog, chunk);
-            of_page.get(&checksum).or(of_drafts.get(&checksum)).cloned()
+            [written, of_page, of_drafts].into_iter().find_map(|it| it.get(&checksum)).cloned()
         };
         let all = batches.iter().flat_map(|(_, batch)| &batch.chunks);
-        let missing = all.filter(|chunk| find(of_page, chunk).is_none()).copied().collect();
-        self.archiver.copy((self.place, catalog), missing, of_page).await?;
-        let stored = |chunk| find(of_page, chunk).expect("it has been written");
+        let missing = all.filter(|chunk| find(written, chunk).is_none()).copied().collect();
+        self.archiver.copy((self.place, catalog), missing, written).await?;
+        let stored = |chunk| find(written, chunk).expect("it has been written");
         Ok(batches
             .iter()
             .map(|(id, batch)| (id.clone(), batch.chunks.iter().map(stored).collect()))

@@ -391,7 +391,7 @@ impl Catalog {
             .skip(self.drafts.discarded_requests.len().saturating_sub(CHANGES_MAX));
         for change in draft.own_changes() {
             if let DraftChange::Batch { record, .. } = change {
-                record.chunks.iter().for_each(|chunk| self.files.forget(chunk.file));
+                self.forget_chunks(record.chunks.iter().map(|chunk| chunk.file));
             }
         }
         Ok(())

@@ -45,6 +45,8 @@ pub enum Purpose {
     Check,
     /// Reading the chunks of published batches for long. No [fold](crate::Fold) changes them meanwhile.
     Replay,
+    /// Copying the chunks that were on record when it was opened. They stay on record until it ends. A purge closes it.
+    Backup,
 }
 
 /// The jobs that one history had opened and closed by some moment. What it had no record of then, those jobs never saved.
@@ -119,10 +121,19 @@ impl Catalog {
     }
 
     pub(crate) fn close(&mut self, job: JobId) {
-        if let Some(job) = self.files.jobs.remove(&job)
-            && let Purpose::Read(version) = job.purpose
-        {
-            self.drop_versions(version..=version);
+        match self.files.jobs.remove(&job).as_deref().map(|it| &it.purpose) {
+            Some(&Purpose::Read(version)) => self.drop_versions(version..=version),
+            Some(Purpose::Backup) => self.drop_unused_chunks(),
+            _ => {}
+        }
+    }
+
+    /// Forgets these files of chunks, which nothing else needs, but for those that a [backup](Purpose::Backup) holds.
+    pub(crate) fn forget_chunks(&mut self, files: impl IntoIterator<Item = FileId>) {
+        let backups = self.files.jobs.iter().filter(|(_, job)| job.purpose == Purpose::Backup);
+        let held_below = backups.map(|(id, _)| *id).max();
+        for id in files.into_iter().filter(|id| held_below.is_none_or(|job| id.job > job)) {
+            self.files.forget(id);
         }
     }
 

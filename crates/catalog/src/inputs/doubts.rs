@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::mem::discriminant;
 use std::sync::Arc;
 
-use tessera_api::{BatchKind, GraphPatterns, SettingKind, VersionVector};
+use tessera_api::{BatchKind, SettingKind, VersionVector};
 
 use crate::inputs::fork::{Fork, LostPlace, Place, has_lost_removals, removes};
 use crate::{Batch, Catalog, DraftChange, Event, History, Refusal};
@@ -72,17 +72,18 @@ impl Catalog {
     ) {
         let of_losses = if accept_loss { &mut Questions::default() } else { &mut *questions };
         self.check_removals(fork, old, place, of_losses);
-        self.check_differences(fork, old, of_losses);
         if place == Place::Fork {
             self.check_erasures(fork, old, forks, of_losses);
             self.check_lost_withdrawals(fork, old, of_losses);
             of_losses
                 .extend(self.withdrawn_and_purged_in_draft(old).cloned().map(Refusal::WithdrawnAndPurged));
         }
+        self.check_heads(fork, old, of_losses);
         // No loss settles these, since the triples in doubt are the cluster's own.
         if place == Place::Fork {
             let missed = self.missed_by_lost_erasure(fork, old).cloned();
             questions.extend(missed.map(Refusal::ErasedBefore));
+            questions.extend(self.missed_by_lost_masks(old));
             questions.extend(self.purged_in_ended_draft(old).cloned().map(Refusal::PurgedInEndedDraft));
         }
     }
@@ -92,43 +93,6 @@ impl Catalog {
         let has_purged = self.is_since_fork(*self.drafts.last_purge(), old);
         self.all_batches()
             .filter(move |(_, it)| has_purged || it.purged.is_none_or(|it| it.version != Some(0)))
-    }
-
-    /// A release that the cluster has since stored as a difference is right only on its own base.
-    fn check_differences<'a>(&self, fork: &mut Fork<'a>, old: &'a History, questions: &mut Questions) {
-        for (id, ours) in self.all_batches().filter(|(_, it)| it.is_difference() && it.withdrawn.is_none()) {
-            let base = &ours.source.difference().expect("it is one").base;
-            let base_sequence = self.inputs.batches.get(base).map_or(0, |it| it.sequence);
-            let graph =
-                GraphPatterns(ours.source.graphs_of_quads().chain(&ours.source.graph).cloned().collect());
-            for (lost, theirs) in &fork.lost {
-                let changes_head = match &theirs.source.traces.transfer {
-                    Some(_) => {
-                        let (graphs, all_named) = theirs.source.traces.ended_graphs();
-                        (all_named || !graphs.is_empty()) && (graph.0.is_empty() || theirs.may_reach(&graph))
-                    }
-                    None => {
-                        theirs.source.kind == BatchKind::Replace && theirs.source.graph == ours.source.graph
-                    }
-                };
-                if changes_head && (base_sequence..ours.sequence).contains(&fork.places[lost].after) {
-                    fork.given_up.insert(*lost);
-                    questions
-                        .extend([Refusal::ComparedWithout { lost: format!("batch {lost}"), by: id.clone() }]);
-                }
-            }
-            if let Some((base, _)) =
-                old.batches.iter().find(|(other, it)| other == base && it.withdrawn.is_some())
-                && self.inputs.batches.get(base).is_none_or(|it| it.withdrawn.is_none())
-                && old.batches.iter().all(|(other, _)| other != id)
-            {
-                fork.not_withdrawn.insert(base);
-                questions.extend([Refusal::ComparedWithout {
-                    lost: format!("withdrawal of {base}"),
-                    by: id.clone(),
-                }]);
-            }
-        }
     }
 
     /// Holds the lost batches against the patches and replacements that the cluster has saved since, and purged.

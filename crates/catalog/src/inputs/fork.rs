@@ -288,7 +288,7 @@ impl<'a> Fork<'a> {
     /// That is none if the backup lacks a batch from which the purge may have carried out a removal.
     pub fn keep_consistent(
         &mut self,
-        catalog: &Catalog,
+        (catalog, old): (&Catalog, &History),
         rewritten: &mut BTreeMap<&'a String, &'a Batch>,
         version: u64,
     ) {
@@ -297,17 +297,23 @@ impl<'a> Fork<'a> {
         let left_of = |id: &String| Event::Rewritten { batch: id.clone(), version };
         self.missing.extend(self.absent.range(..through).map(|(_, id)| left_of(id)));
         // What two purges have left of a release cannot be compared if only one side has moved rows into it, or out of it.
+        let shared = catalog.shared_versions(old);
         let is_folded_apart = |(id, theirs): &(&&String, &&Batch)| {
-            let ours = catalog.saved_or_awaited(id).filter(|it| it.purged_in().is_some());
+            let is_purged_since = |it: &&Batch| it.purged_in().is_some_and(|it| !shared.contains(&it));
+            let ours = catalog.saved_or_awaited(id).filter(is_purged_since);
             ours.is_some_and(|it| it.folding_of_rows() != theirs.folding_of_rows())
         };
         self.missing.extend(rewritten.iter().filter(is_folded_apart).map(|(id, _)| left_of(id)));
+        if !rewritten.is_empty() {
+            self.missing.extend(self.purged_beneath_heads(catalog, old).into_iter().map(left_of));
+        }
         if !self.missing.is_empty() {
             rewritten.clear();
             for (id, batch) in self.lost.iter().filter(|(_, batch)| has_lost_removals(batch)) {
                 self.given_up.insert(id);
                 self.missing.extend(Event::of_batch(id, batch));
             }
+            self.give_up_followers(catalog);
         }
         // One that was sent again after the fork may have removed from a batch that the lost side never had.
         let mut live = Vec::from_iter(catalog.all_batches().filter(|(_, batch)| batch.withdrawn.is_none()));

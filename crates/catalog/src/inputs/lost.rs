@@ -299,7 +299,7 @@ impl Catalog {
         let before = self.clone();
         let mut fork = self.find_fork(old, (accept_loss, place), questions);
         let mut rewritten = self.rewritten_there(old, forked_at);
-        fork.keep_consistent(self, &mut rewritten, next);
+        fork.keep_consistent((self, old), &mut rewritten, next);
         rewritten.retain(|id, _| !fork.not_withdrawn.contains(id));
         rewritten.extend(before.cut_in_lost_drafts(old));
         let postponed = |batch: &Batch| {
@@ -318,6 +318,7 @@ impl Catalog {
         let mut restore =
             Restore { awaited, left_here, drafts, lost_versions, ..Restore::new(backup, last_seen) };
         self.await_purged(&rewritten, &mut restore);
+        let has_folded = rewritten.is_empty() && self.await_folded(old, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
@@ -353,7 +354,13 @@ impl Catalog {
         let is_purged =
             !rewritten.is_empty() || self.lost_purge().is_some() && !self.drafts.open().is_empty();
         fork.missing.extend(self.take_back_drafts(old, &fork.given_up_in_drafts));
+        if has_folded {
+            self.drop_unused_chunks();
+        }
         if is_purged {
+            let tags = self.tags_in_force();
+            questions
+                .extend((!tags.is_empty() && !accept_loss).then(|| Refusal::DropsTags(summary(tags.iter()))));
             self.settings.drop_tags();
             self.drop_all_before(next);
         }

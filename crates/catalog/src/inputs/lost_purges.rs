@@ -66,6 +66,8 @@ impl Catalog {
             let saved = self.inputs.batches.remove(id).map(Arc::unwrap_or_clone);
             self.runs.set_pending(id, false);
             let purged_here = saved.as_ref().filter(|it| it.purged_in().is_some() || it.has_lost_triples());
+            // If a fold has given it other rows, then the backup is known to have had the cluster's purge.
+            let purged_here = purged_here.filter(|it| it.folding_of_rows() == theirs.folding_of_rows());
             restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
             let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");
             // One that was purged only in its draft still has removals to carry out.

@@ -3,12 +3,21 @@
 //!
 //! Those versions have no closures. So the run of the restore takes their batches in as its own, and they are recorded when it publishes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use crate::{Batch, Catalog, History, Version};
 
 impl Catalog {
+    /// The numbers of the versions that were published before the fork.
+    pub(crate) fn shared_versions(&self, old: &History) -> HashSet<u64> {
+        let is_ours = |theirs: &&Version| {
+            theirs.published_ms.is_some()
+                && self.version(theirs.version).is_some_and(|it| it.published_ms == theirs.published_ms)
+        };
+        old.versions.iter().filter(is_ours).map(|it| it.version).collect()
+    }
+
     /// The backup's versions after the cluster's latest, with their lists, if the cluster's history is just the start of the backup's.
     pub(crate) fn lost_versions(&self, old: &History) -> Vec<Version> {
         let (latest, theirs) =

@@ -362,6 +362,7 @@ impl Catalog {
     /// Forgets the versions before that of a purge, and the chunks that no batch has, and sets the nodes to erase them.
     pub(crate) fn drop_all_before(&mut self, version: u64) {
         self.drop_closures_before(version);
+        self.files.close_all(|purpose| *purpose == Purpose::Backup);
         self.drop_unused_chunks();
         self.erase_reports();
         let next_job = JobId(self.files.next_job());
@@ -424,8 +425,6 @@ impl Catalog {
             .recorded()
             .iter()
             .filter(|(id, file)| file.content == Content::Chunk && !used.contains(id));
-        for id in Vec::from_iter(unused.map(|(id, _)| *id)) {
-            self.files.forget(id);
-        }
+        self.forget_chunks(Vec::from_iter(unused.map(|(id, _)| *id)));
     }
 }

@@ -41,7 +41,7 @@ impl Batch {
         let Source { prefixes, imports, traces, graph: _, kind: _, sender: _, saved_ms: _, delivery: _ } = source;
         let Traces {
             reach, reason, request: _, keyed_hash: _, is_erasure: _, follows_block: _, blocked_digest: _, filter_drift: _, filtered: _, transfer: _, numbers_by_graph: _, drafted_after: _,
-            reading: _, is_plain: _, seen: _, masks: _, learnt: _, ages: _, parts: _, same_as: _, emptied: _, parent: _,
+            reading: _, is_plain: _, seen: _, masks: _, learnt: _, ages: _, parts: _, same_as: _, emptied: _, parent: _, is_reset_asked: _,
         } = traces;
         // A namespace may spell out a term that is being erased.
         prefixes.0.clear();

@@ -35,8 +35,9 @@ impl Batch {
 
     /// Whether its chunks have what `version`, which holds it, needs of them.
     pub fn is_as_in(&self, version: u64) -> bool {
+        let was_empty = self.triples_left() == 0 && self.purged_in().is_some_and(|it| it <= version);
         !self.is_given_up()
-            && (!self.is_collected() || self.covered_in() <= Some(version))
+            && (!self.is_collected() || was_empty || self.covered_in() <= Some(version))
             && self.refilled.as_ref().is_none_or(|it| it.labels_from <= version)
     }
 }

@@ -1,7 +1,7 @@
 //! Takes over the history of a cluster that was backed up.
 //!
 //! Invariants: no run starts while a batch of the backup is still awaited, live or in a draft, so a restore that was cut short
-//! publishes nothing; and the next version is above every one that the old cluster's clients may have seen.
+//! publishes nothing; no client's batch is saved until it has published; and the next version is above every one that the old cluster's clients may have seen.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -106,10 +106,20 @@ impl Catalog {
             || self.awaits_drafts()
     }
 
+    /// The first version after the last restore, or 0. No batch that a client has sent since is in that.
+    pub fn restored_version(&self) -> u64 {
+        self.inputs.restore.as_ref().map_or(0, |it| it.last_seen + 1)
+    }
+
     /// Whether a restore may still need this batch.
     pub fn awaits(&self, batch: &str) -> bool {
         self.inputs.restore.as_ref().is_some_and(|restore| restore.awaited.contains_key(batch))
             || self.awaits_parts()
+    }
+
+    /// Refuses while a restore has yet to send batches, since the saved ones then show no state that has ever stood.
+    pub fn check_none_awaited(&self) -> Result<(), Refusal> {
+        if self.awaits_any() { Err(Refusal::Restoring) } else { Ok(()) }
     }
 
     pub(crate) fn awaits_any(&self) -> bool {

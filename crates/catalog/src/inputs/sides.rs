@@ -26,10 +26,11 @@ impl History {
                 return Err(Refusal::TwoHistories(id.clone()));
             }
         }
-        if first.is_some() {
-            self.put_side_after_side();
-        }
-        Ok(())
+        let Some(first) = first else { return Ok(()) };
+        let since_fork = self.batches.iter().filter(|(_, it)| it.sequence >= first);
+        let since_fork = since_fork.map(|(id, _)| id.clone()).collect();
+        self.put_side_after_side();
+        self.keep_last_heads(&since_fork)
     }
 
     /// Whether one side has had all the batches in just this order, as when it has taken the other back.

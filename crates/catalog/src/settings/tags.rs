@@ -27,6 +27,13 @@ impl Catalog {
         lost.map(|(tag, version, _)| (tag.to_owned(), version)).collect()
     }
 
+    /// The tags that keep a version here, less those that a restore has just found to be deleted.
+    pub(crate) fn tags_in_force(&self) -> Vec<String> {
+        let kept =
+            self.tag_settings().filter(|(tag, version, _)| self.settings.tags.get(*tag) == Some(version));
+        kept.map(|(tag, ..)| tag.to_owned()).collect()
+    }
+
     fn kept_for(&self, tag: &str) -> Option<u64> {
         self.settings.tags.get(tag).copied().filter(|version| self.check_readable(*version).is_ok())
     }

@@ -208,6 +208,54 @@ fn a_backup_begins_again_if_a_release_goes_while_it_is_copied() {
 }
 
 #[test]
+fn an_old_disk_takes_back_lost_folds_and_purges() {
+    for has_lost_purge in [false, true] {
+        let mut cluster = cluster(1);
+        let archive = cluster.directory().join("archive").display().to_string();
+        cluster.tessera(&["admin", "archive", &archive]);
+        (0..2).for_each(|night| send(&cluster, night, &[]));
+        cluster.tessera(&["admin", "purge"]);
+        cluster.copy_disks(&[0]);
+        (2..8).for_each(|night| send(&cluster, night, &[]));
+        wait_until("the first nights are folded", || stored(&cluster).first() > Some(&1));
+        has_lost_purge.then(|| cluster.tessera(&["admin", "purge"]));
+        catch_up(&cluster);
+        cluster.start_on_copied_disks(&[0]);
+        crate::archive_faults::wait_for_refusal(&cluster, "has lost");
+        crate::crash_at(&cluster, "restore-after-batch", &["restore", &archive, "--last-seen", "50"]);
+        cluster.tessera(&["restore", &archive, "--last-seen", "50"]);
+        assert!(stored(&cluster).first() > Some(&1));
+        assert_has(&cluster, 7);
+        cluster.tessera(&["verify"]);
+    }
+}
+
+#[test]
+fn a_tag_after_a_purge_is_verified_after_a_fold_and_any_backup_refills_a_collected_release() {
+    let mut cluster = cluster(1);
+    let place = cluster.directory().join("backup").display().to_string();
+    (0..2).for_each(|night| send(&cluster, night, &["--again"]));
+    cluster.tessera(&["admin", "purge"]);
+    cluster.tessera(&["tag", "cited"]);
+    let cited = cluster.status(0)["version"].to_string();
+    send(&cluster, 2, &["--again"]);
+    back_up(&cluster, &[&place]);
+    (3..7).for_each(|night| send(&cluster, night, &["--again"]));
+    wait_until("night 2 is folded", || !stored(&cluster).contains(&2));
+    cluster.tessera(&["verify", "--version", &cited]);
+
+    cluster.kill(0);
+    let is_chunk = |file: &_| fs::read(file).unwrap().starts_with(tessera_rdf::Chunk::MAGIC);
+    cluster.files(0).into_iter().filter(is_chunk).for_each(|file| fs::remove_file(file).unwrap());
+    cluster.start_all();
+    let is_lost =
+        || get(&cluster, "/admin/restore").as_array().unwrap().iter().any(|it| it["batch"] == "night-2");
+    wait_until("the loss is known", is_lost);
+    refused(&cluster, &["restore", &place], 1, "night-6");
+    assert!(!is_lost());
+}
+
+#[test]
 fn corrections_keep_their_states_through_folds_rebuilds_and_a_restore() {
     fold_corrected(["--graph", "x:lab"], "dump.ttl", |triples| triples);
 }

@@ -189,7 +189,7 @@ impl Story {
 }
 
 /// The one disk goes back to before the cluster had an archive, which so has all of the lost side and nothing of the other.
-fn forked_from_archive(mut site: Site, common: Steps, lost: Steps, since: Steps) -> (Site, String) {
+pub fn forked_from_archive(mut site: Site, common: Steps, lost: Steps, since: Steps) -> (Site, String) {
     let place = site.path("archive");
     common(&site);
     site.copy_disks(&[0]);

@@ -10,6 +10,7 @@ mod datasets;
 mod dumps;
 mod expectations;
 mod forked_histories;
+mod forked_sources;
 mod gate;
 mod histories;
 mod ids;

@@ -298,6 +298,7 @@ impl Uploads {
                 same_as,
                 emptied: None,
                 parent,
+                is_reset_asked: intent.resets,
             },
             ..source
         };
@@ -403,6 +404,9 @@ impl Uploads {
             None => catalog.draft_that_lost(id).map(str::to_owned),
         };
         let saved = catalog.batch_seen_from(draft.as_deref(), id);
+        if new.is_some() {
+            catalog.check_none_awaited()?;
+        }
         if new.is_some() && saved.is_none() {
             catalog.check_not_in_other_draft(draft.as_deref(), id)?;
         }
@@ -415,7 +419,7 @@ impl Uploads {
         let is_repeat = saved.is_some() && unreadable.is_none();
         let job = if is_repeat {
             None
-        } else if purpose == Purpose::Upload && catalog.awaits(id) {
+        } else if new.is_some() && saved.is_none() && catalog.is_restoring() {
             // The catalog would refuse it too, but only once its chunks were on the disks.
             return Err(Refusal::Restoring.into());
         } else if catalog.machines(catalog.usable_nodes()) < catalog.settings.copies().batch {

@@ -163,7 +163,7 @@ impl Uploads {
             if !new.intent.resets {
                 return Err(self.unreadable(
                     id,
-                    "the release cannot be compared with its source's head. With --again it is saved whole: ",
+                    "the release cannot be compared with its source's head. With --again it is saved whole, which ends all corrections of its graphs: ",
                 ));
             }
             head.clear();

@@ -118,6 +118,12 @@ impl Catalog {
         if let Some(before) = self.inputs.batches.get(id).cloned() {
             return self.repeat_batch(job, id, &before, upload);
         }
+        // A client's text has the same hash as the backup's chunks, but also has what a purge has taken out of them.
+        let is_of_backup = self.inputs.restore.as_ref().is_some_and(|it| it.awaited.contains_key(id))
+            && self.files.jobs().get(&job).is_none_or(|job| job.purpose != Purpose::Upload);
+        if self.is_restoring() && !is_of_backup {
+            return Err(Refusal::Restoring);
+        }
         self.check_id_is_new(upload)?;
         if upload.hold.is_some() {
             return self.hold(None, (job, id), upload);
@@ -137,14 +143,6 @@ impl Catalog {
         let restored = self.inputs.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
         if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
             return Err(Refusal::Conflict(id.to_owned()));
-        }
-        // A client's text has the same hash as the backup's chunks, but also has what a purge has taken out of them.
-        if restored.is_some() && self.files.jobs().get(&job).is_some_and(|job| job.purpose == Purpose::Upload)
-        {
-            return Err(Refusal::Restoring);
-        }
-        if restored.is_none() && self.awaits_parts() {
-            return Err(Refusal::Restoring);
         }
         if restored.is_none() {
             self.check_not_in_other_draft(None, id)?;
@@ -296,6 +294,8 @@ impl Catalog {
             self.give_up_if_lost(id);
             return Ok(version);
         }
+        // Once all records are there, it may be the only way to get the restore's run past a lost batch.
+        self.check_none_awaited()?;
         self.check_zones()?;
         self.check_none_rests_on(id, self.inputs.batches.iter())?;
         let is_published = batch.version <= self.latest().version;

@@ -8,7 +8,7 @@ use tessera_backup::{Archive, Chunks};
 use tessera_client::{Client, Error};
 use tessera_ingest::drafts::backup::id_in;
 
-use super::{copy_missing, lacks_purge};
+use super::{Known, copy_missing, lacks_purge};
 use crate::progress::Progress;
 
 /// Copies the chunks that are not `present`. A draft that is discarded meanwhile is taken out of the `history`.
@@ -16,7 +16,7 @@ pub(super) fn copy(
     history: &mut History,
     present: &Chunks,
     client: &Client,
-    archive: &Archive,
+    place: (&Archive, &Known),
     progress: &Progress,
 ) -> anyhow::Result<Chunks> {
     let mut copied = Chunks::new();
@@ -28,7 +28,7 @@ pub(super) fn copy(
             client.drafts().is_ok_and(|all| !all.iter().any(is_it))
                 && draft.batches().all(|it| matches!(client.batch(id_in(&it.batch)), Ok(None)))
         };
-        match copy_missing(draft.batches(), present, client, archive, progress) {
+        match copy_missing(draft.batches(), present, client, place, progress) {
             Err(error) if error.downcast_ref().and_then(Error::status) == Some(404) && is_gone() => continue,
             chunks => copied.extend(chunks.with_context(|| format!("draft {}", draft.draft))?),
         }

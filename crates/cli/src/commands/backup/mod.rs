@@ -11,7 +11,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use tessera_api::{History, PastBatch};
-use tessera_backup::{Archive, Chunks, Manifest, Place};
+use tessera_backup::{Archive, Chunks, Manifest, Place, StoredChunk};
 use tessera_catalog::{has_setting, last_settings};
 use tessera_client::Client;
 use tessera_ingest::backup::older_setting;
@@ -41,8 +41,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, archive) = (args.connection.client()?, open_to_write(&args.to)?);
+    let known = Known::default();
     loop {
-        match back_up(&args, &client, &archive) {
+        match back_up(&args, &client, &archive, &known) {
             Err(error) if error.is::<Folded>() => tell(error),
             outcome => return outcome,
         }
@@ -50,10 +51,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the cluster has folded releases meanwhile; beginning again")]
+#[error("the cluster has folded releases meanwhile; beginning again, with what has been copied")]
 struct Folded;
 
-fn back_up(args: &Args, client: &Client, archive: &Archive) -> anyhow::Result<()> {
+/// What this command has written or read in the place. So each try costs only what has changed since the one before.
+#[derive(Default)]
+struct Known {
+    /// By the checksums that the cluster has for them.
+    copied: Mutex<HashMap<String, StoredChunk>>,
+    sound: Mutex<HashSet<StoredChunk>>,
+}
+
+fn back_up(args: &Args, client: &Client, archive: &Archive, known: &Known) -> anyhow::Result<()> {
     // In this order, so that the last backup is never newer than the history.
     let earlier = archive.backups()?;
     let mut history = client.history()?;
@@ -68,14 +77,21 @@ fn back_up(args: &Args, client: &Client, archive: &Archive) -> anyhow::Result<()
         unchanged = unchanged_batches(&last, &history);
         last_chunks = last.chunks;
     }
-    forget_damaged(&mut last_chunks, archive, &progress)?;
+    forget_damaged(&mut last_chunks, (archive, known), &progress)?;
     let mut chunks = last_chunks.clone();
     chunks.retain(|batch, _| unchanged.contains(batch));
     tessera_failpoints::failpoint("backup-before-chunks");
-    let copied = drafts::copy(&mut history, &chunks, client, archive, &progress).and_then(|mut copied| {
-        copied.extend(copy_missing(history.batches.iter(), &chunks, client, archive, &progress)?);
-        Ok(copied)
-    });
+    let copied =
+        drafts::copy(&mut history, &chunks, client, (archive, known), &progress).and_then(|mut copied| {
+            copied.extend(copy_missing(
+                history.batches.iter(),
+                &chunks,
+                client,
+                (archive, known),
+                &progress,
+            )?);
+            Ok(copied)
+        });
     let now = client.history()?;
     ensure!(now.cluster == history.cluster, "the nodes that answered are of different clusters; check --url");
     ensure!(
@@ -248,8 +264,13 @@ fn unchanged_batches(last: &Manifest, history: &History) -> HashSet<String> {
 }
 
 /// Drops each batch with a chunk that is missing or corrupt.
-fn forget_damaged(chunks: &mut Chunks, archive: &Archive, progress: &Progress) -> anyhow::Result<()> {
-    let all: Vec<_> = chunks.values().flatten().collect();
+fn forget_damaged(
+    chunks: &mut Chunks,
+    (archive, known): (&Archive, &Known),
+    progress: &Progress,
+) -> anyhow::Result<()> {
+    let mut sound = known.sound.lock().expect("no panic while noting");
+    let all: Vec<_> = chunks.values().flatten().filter(|it| !sound.contains(*it)).collect();
     let (sizes, damaged) = (archive.chunk_sizes()?, Mutex::new(HashSet::new()));
     in_parallel(&all, TRANSFERS_AT_ONCE, |chunk| {
         progress.show("checking the last backup", None);
@@ -261,26 +282,38 @@ fn forget_damaged(chunks: &mut Chunks, archive: &Archive, progress: &Progress) -
     })?;
     let damaged = damaged.into_inner()?;
     chunks.retain(|_, chunks| chunks.iter().all(|chunk| !damaged.contains(&chunk.checksum)));
+    sound.extend(chunks.values().flatten().cloned());
     Ok(())
 }
 
 fn copy_missing<'a>(
-    batches: impl Iterator<Item = &'a PastBatch> + Clone,
+    batches: impl Iterator<Item = &'a PastBatch>,
     present: &Chunks,
     client: &Client,
-    archive: &Archive,
+    (archive, known): (&Archive, &Known),
     progress: &Progress,
 ) -> anyhow::Result<Chunks> {
-    let missing = batches.filter(|it| !present.contains_key(&it.batch));
+    let mut missing = Vec::from_iter(batches.filter(|it| !present.contains_key(&it.batch)));
+    // Only releases are folded away, and the small ones come most often.
+    missing.sort_by_key(|it| (!it.source.is_replacing_file(&it.batch), it.chunks));
     let wanted: Vec<_> = missing
-        .clone()
+        .iter()
         .flat_map(|it| (0..it.chunks).map(|number| (&it.batch, number, it.checksums.get(number))))
         .collect();
     let done = Mutex::new(HashMap::new());
     in_parallel(&wanted, TRANSFERS_AT_ONCE, |&(batch, number, checksum)| {
-        let bytes = client.chunk(batch, number, checksum)?;
-        tessera_rdf::Chunk::decode(&bytes).with_context(|| format!("batch {batch} arrived damaged"))?;
-        let stored = archive.add_chunk(bytes)?;
+        let copied = || known.copied.lock().expect("no panic while noting");
+        let before = checksum.and_then(|it| copied().get(it).cloned());
+        let stored = match before {
+            Some(stored) => stored,
+            None => {
+                let bytes = client.chunk(batch, number, checksum)?;
+                tessera_rdf::Chunk::decode(&bytes)
+                    .with_context(|| format!("batch {batch} arrived damaged"))?;
+                archive.add_chunk(bytes)?
+            }
+        };
+        copied().extend(checksum.map(|it| (it.clone(), stored.clone())));
         let mut done = done.lock().expect("no panic while noting");
         done.insert((batch, number), stored);
         progress.show("copying batches", Some(done.len() as f64 / wanted.len() as f64));
@@ -288,5 +321,5 @@ fn copy_missing<'a>(
     })?;
     let done = done.into_inner().expect("no panic while noting");
     let chunks_of = |batch, count| (0..count).map(|number| done[&(batch, number)].clone()).collect();
-    Ok(missing.map(|it| (it.batch.clone(), chunks_of(&it.batch, it.chunks))).collect())
+    Ok(missing.iter().map(|it| (it.batch.clone(), chunks_of(&it.batch, it.chunks))).collect())
 }

@@ -208,6 +208,11 @@ fn refill(
     }
     let (mut found, mut left) = (Chunks::new(), Vec::new());
     for batch in lost {
+        // All that a collected release has lost is the chunk that clears its graph, which the cluster writes by itself.
+        if batch.folded.is_some_and(|it| it.covered_in.is_some() && it.triples_left == 0) {
+            found.insert(batch.batch.clone(), Vec::new());
+            continue;
+        }
         // It may have been in a draft then, and have got a longer id when it was saved outside that too.
         let keys = backed_up.get(&identity(batch)).into_iter().flatten();
         let key = keys

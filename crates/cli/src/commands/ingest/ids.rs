@@ -8,6 +8,7 @@ use tessera_api::{ListedBatch, Part};
 
 use super::digest::Digests;
 use super::{Ingest, Upload};
+use crate::exit::bad_input;
 
 /// Which of the batches of the file with the `first` id the batch `id` is, if it is one.
 pub(super) fn number_of(id: &str, first: &str) -> Option<u64> {
@@ -69,12 +70,40 @@ impl Ingest {
         Ok(saved)
     }
 
+    /// After a restore, clients repeat commands that it may have had. Without an id, that looks just like a return to an old file.
+    /// So such a file is refused, until its source has a release that has come since the restore. A withdrawn one stays refused.
+    fn check_no_replay(&self, upload: &Upload, saved: &[ListedBatch]) -> anyhow::Result<()> {
+        let is_asked = self.args.replace || self.args.again;
+        let Some(last) = saved.last().filter(|_| is_asked && !upload.is_import) else { return Ok(()) };
+        let restored = 1..=self.client.status()?.restored_version;
+        let is_restored = |it: &ListedBatch| restored.contains(&it.batch.version);
+        let is_release = last.source.is_replacing_file(&last.batch.batch);
+        if !is_restored(last) {
+            return Ok(());
+        }
+        if is_release && last.withdrawn.is_none() {
+            let head = self.head_of(upload)?;
+            let is_head = |it: &ListedBatch| it.batch.batch == last.batch.batch && !self.args.again;
+            if head.is_some_and(|it| !is_restored(&it) || is_head(&it)) {
+                return Ok(());
+            }
+        }
+        Err(bad_input(format!(
+            "{} was saved as batch {} before the cluster was restored{}, so nothing was changed. If you are repeating \
+             your uploads, go on with the next. To apply it anew, give it a new --id",
+            upload.title(),
+            last.batch.batch,
+            if last.withdrawn.is_some() { ", and has been withdrawn" } else { "" }
+        )))
+    }
+
     /// The id for a file that is to be applied after the batches that it has been `saved` as.
     pub(super) fn next_id(&self, upload: &Upload, saved: &[ListedBatch]) -> anyhow::Result<String> {
         let first = self.first_id(upload)?;
         if upload.id.is_some() {
             return Ok(first.to_owned());
         }
+        self.check_no_replay(upload, saved)?;
         let mut number = saved.iter().filter_map(|it| number_of(&it.batch.batch, first)).max().unwrap_or(0);
         loop {
             number += 1;

@@ -68,7 +68,8 @@ impl Ingest {
 /// For a file that has the bytes of the batch `id`, and not its rows.
 pub(super) fn read_otherwise(upload: &Upload, id: &str) -> anyhow::Error {
     bad_input(format!(
-        "{} has the name and hash of batch {id}, but other triples as it is read now. To apply those, pass --again",
+        "{} has the name and hash of batch {id}, but other triples as it is read now. To apply those, give a new --id, \
+         or pass --again, which with --replace ends all corrections of the graph",
         upload.title()
     ))
 }

@@ -1,0 +1,11 @@
+# A backup never ended beside a frequent source
+
+**Found by** a review of 0.6.
+
+**How it showed.** The command fetched everything again after each fold.
+
+**Cause.** Only the last complete backup counted as copied, and the releases came late in each try.
+
+**Fix.** See [How a backup ends](../holding-chunks-for-backups.md).
+
+**Test.** `a_backup_begins_again_if_a_release_goes_while_it_is_copied` in `cli/tests/backup/folds.rs`.
