@@ -15,8 +15,8 @@ The restore treated it as any batch, and a list of harmful pairs knew only one c
 - Sparing only the source's releases from a lost purge that is otherwise repeated. The lost erasure's patch has lost its rows, so the erased person would come back in those releases without a word.
 - Letting `--keep-lost-batches` give the source to the lost side. It would withdraw acknowledged releases under an option that answers five other questions. Sending the latest release gives the same.
 
-**A wrong first try.** The releases that follow a given-up one were found before the check of purges, which gives up more. A lost difference then stayed on a withdrawn base. Reading found that, and also that a lost withdrawal of any release in the chain matters, and not only of the last.
+**A wrong first try.** The releases that follow a given-up one were found before the check of purges, which gives up more. A lost difference then stayed on a withdrawn base. Reading found that, and also that a lost withdrawal of any release in the chain matters, and not only of the last. A test found that `Batch::band` takes every patch of a backup for a reset, since those records have no chunks.
 
 **What it costs.** Writes wait for the whole restore, hours for a large cluster. More restores ask. A rollback over a fold sends the folded releases again, and rebuilds. No speed was measured, as the main job runs none of this.
 
-**What is left.** A lost purge still cannot keep tags, so the restore asks before it drops them. To keep them, the restore would have to redact and clean each as the purge did. A lost release that was sent again is still taken for other content.
+**What is left.** A lost purge still cannot keep tags, so the restore asks before it drops them. To keep them, the restore would have to redact and clean each as the purge did. A lost release that was sent again counts as the same only under a derived id, which has its file's hash, and while nothing later reaches its graphs.

@@ -8,4 +8,4 @@
 
 **Fix.** The scrub and the writer take an unreadable chunk, page or manifest for one to write again. Pruning and the comparison with the catalog still fail on it, since it may be sound.
 
-**Test.** `an_unreadable_file_of_the_archive_is_written_again` in `cli/tests/backup/archive_faults.rs`.
+**Test.** `an_unreadable_chunk_is_written_again_and_is_not_taken_for_damaged` in `backup/src/store.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** See [How a backup ends](../holding-chunks-for-backups.md).
 
-**Test.** `a_backup_begins_again_if_a_release_goes_while_it_is_copied` in `cli/tests/backup/folds.rs`.
+**Test.** `a_backup_that_begins_again_fetches_nothing_twice` in `cli/tests/backup/folds.rs`.

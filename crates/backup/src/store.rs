@@ -413,6 +413,19 @@ fn a_chunk_is_not_taken_for_another_with_its_checksum() {
 }
 
 #[test]
+fn an_unreadable_chunk_is_written_again_and_is_not_taken_for_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::open(folder.path().to_str().unwrap(), true).unwrap();
+    let stored = archive.add_chunk("rows".into()).unwrap();
+    // No system gives the bytes of a link to itself.
+    let path = folder.path().join("chunks").join(&stored.checksum);
+    std::fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
+    assert!(!archive.is_sound(&stored).unwrap() && if_sound(archive.chunk(&stored)).is_err());
+    archive.add_chunk("rows".into()).unwrap();
+    assert!(archive.is_sound(&stored).unwrap());
+}
+
+#[test]
 fn a_long_write_that_is_never_answered_is_repeated() {
     use std::sync::mpsc;
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_api::{BatchKind, GraphPatterns, Parent};
-use tessera_rdf::{Band, UNNAMED_GRAPH, graph_hash};
+use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
 use crate::inputs::doubts::Questions;
 use crate::inputs::fork::{Fork, has_lost_removals};
@@ -14,16 +14,22 @@ use crate::{Batch, Catalog, History, Refusal};
 
 impl Batch {
     /// The IRIs of its source and of that one's graphs, if it is a replacement.
-    fn replaced_graphs(&self) -> impl Iterator<Item = &str> {
+    pub(crate) fn replaced_graphs(&self) -> impl Iterator<Item = &str> {
         let own = self.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
         let all = self.source.graphs_of_quads().map(String::as_str).chain([own]);
         all.filter(|_| self.source.kind == BatchKind::Replace)
     }
 
+    /// Whether it is a release, or a replacement that only ends its graph. A backup's record has no chunks to tell its band by.
+    fn replaces_head(&self, id: &str) -> bool {
+        self.source.is_replacing_file(id)
+            || (self.source.kind == BatchKind::Replace && self.triples_hashed() == 0)
+    }
+
     /// Whether it gives another head to any of the graphs with these hashes, or takes one from its source.
     fn changes_head_of(&self, id: &str, graphs: &BTreeSet<u64>) -> bool {
         let (ended, ends_named) = self.source.traces.ended_graphs();
-        (self.band(id) != Band::Edit && self.replaced_graphs().any(|it| graphs.contains(&graph_hash(it))))
+        (self.replaces_head(id) && self.replaced_graphs().any(|it| graphs.contains(&graph_hash(it))))
             || ended.iter().any(|it| graphs.contains(it))
             || (ends_named && graphs.iter().any(|it| *it != graph_hash(UNNAMED_GRAPH)))
     }
@@ -42,7 +48,7 @@ impl Batch {
 
 impl Catalog {
     /// The batches in force that the cluster has saved since the fork.
-    fn batches_since<'a>(&'a self, old: &History) -> Vec<(&'a String, &'a Batch)> {
+    pub(crate) fn batches_since<'a>(&'a self, old: &History) -> Vec<(&'a String, &'a Batch)> {
         let theirs = BTreeMap::from_iter(old.batches.iter().map(|(id, it)| (id, it.content_hash)));
         let own = self.all_batches().filter(|(id, it)| theirs.get(id) != Some(&it.content_hash));
         own.filter(|(_, it)| it.withdrawn.is_none()).collect()
@@ -128,7 +134,7 @@ impl<'a> Fork<'a> {
             .min()?;
         let own = GraphPatterns(ours.replaced_graphs().map(str::to_owned).collect());
         let (lost, _) = earlier()
-            .find(|(lost, it)| it.sequence > since && it.band(lost) == Band::Edit && it.may_reach(&own))?;
+            .find(|(lost, it)| it.sequence > since && !it.replaces_head(lost) && it.may_reach(&own))?;
         Some(Refusal::EndsCorrection { lost: lost.to_string(), by: id.to_owned() })
     }
 
@@ -158,7 +164,7 @@ impl<'a> Fork<'a> {
             |graph| whole.iter().any(|(id, it)| it.changes_head_of(id, &BTreeSet::from([graph])));
         let has_cut = |id: &&String| {
             let (batch, (ended, ends_named)) = (self.lost[id], self.lost[id].source.traces.ended_graphs());
-            let replaced = batch.replaced_graphs().filter(|_| batch.band(id) != Band::Edit).map(graph_hash);
+            let replaced = batch.replaced_graphs().filter(|_| batch.replaces_head(id)).map(graph_hash);
             has_lost_removals(batch)
                 && (ends_named || !replaced.chain(ended.iter().copied()).all(is_replaced))
         };

@@ -296,6 +296,7 @@ impl Catalog {
             lost_versions.iter().any(|it| it.rules == id)
         };
         old.rule_sets.iter().filter(named).for_each(|rules| _ = self.add_rule_set(rules.clone()));
+        let mut with_other_rows = self.take_resent(old);
         let before = self.clone();
         let mut fork = self.find_fork(old, (accept_loss, place), questions);
         let mut rewritten = self.rewritten_there(old, forked_at);
@@ -318,7 +319,10 @@ impl Catalog {
         let mut restore =
             Restore { awaited, left_here, drafts, lost_versions, ..Restore::new(backup, last_seen) };
         self.await_purged(&rewritten, &mut restore);
-        let has_folded = rewritten.is_empty() && self.await_folded(old, &mut restore);
+        if rewritten.is_empty() {
+            with_other_rows.extend(self.take_folds(old, &restore));
+        }
+        self.await_anew(&with_other_rows, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
@@ -354,7 +358,7 @@ impl Catalog {
         let is_purged =
             !rewritten.is_empty() || self.lost_purge().is_some() && !self.drafts.open().is_empty();
         fork.missing.extend(self.take_back_drafts(old, &fork.given_up_in_drafts));
-        if has_folded {
+        if !with_other_rows.is_empty() {
             self.drop_unused_chunks();
         }
         if is_purged {

@@ -9,8 +9,8 @@ use tessera_api::Folded;
 use crate::{Batch, Catalog, History, Restore};
 
 impl Catalog {
-    /// Takes the backup's records of the releases that it has folded further, and awaits those whose rows differ. Says whether there are any such.
-    pub(crate) fn await_folded(&mut self, old: &History, restore: &mut Restore) -> bool {
+    /// Takes the backup's records of the releases that it has folded further, and returns the ids of those whose rows differ.
+    pub(crate) fn take_folds<'a>(&mut self, old: &'a History, restore: &Restore) -> Vec<&'a String> {
         let is_further = |(id, theirs): &&(String, Batch)| {
             self.inputs.batches.get(id).is_some_and(|ours| {
                 (ours.content_hash, ours.purged) == (theirs.content_hash, theirs.purged)
@@ -25,27 +25,26 @@ impl Catalog {
                 && in_use.iter().any(|version| it.version <= *version && it.covered_in() > Some(*version))
         };
         if restore.lost_versions.is_empty() || folded.iter().any(is_needed) {
-            return false;
+            return Vec::new();
         }
-        let mut awaits_any = false;
+        let mut changed = Vec::new();
         for (id, theirs) in folded {
-            let ours = Batch::clone(&self.inputs.batches[id]);
-            let has_other_rows = ours.folding_of_rows() != theirs.folding_of_rows();
-            let batch = Batch { source: theirs.source.clone(), folded: theirs.folded, ..ours };
-            if has_other_rows {
-                self.inputs.batches.remove(id);
-                self.runs.set_pending(id, false);
-                let batch = Batch { chunks: Vec::new(), replaces: None, refilled: None, ..batch };
-                restore.awaited.insert(id.clone(), batch);
-                awaits_any = true;
-            } else {
-                self.inputs.batches.insert(id.clone(), Arc::new(batch));
-            }
+            let ours = Arc::make_mut(&mut self.inputs.batches[id]);
+            changed.extend((ours.folding_of_rows() != theirs.folding_of_rows()).then_some(id));
+            (ours.source, ours.folded) = (theirs.source.clone(), theirs.folded);
         }
-        if awaits_any {
-            // The latest closure has rows of releases that have none now.
+        changed
+    }
+
+    /// Has the backup's chunks of these batches take the place of the cluster's, in a rebuild.
+    pub(crate) fn await_anew(&mut self, batches: &[&String], restore: &mut Restore) {
+        for &id in batches {
+            let Some(ours) = self.inputs.batches.remove(id).map(Arc::unwrap_or_clone) else { continue };
+            self.runs.set_pending(id, false);
             self.runs.note_old_labels(restore.last_seen + 1);
+            restore
+                .awaited
+                .insert(id.clone(), Batch { chunks: Vec::new(), replaces: None, refilled: None, ..ours });
         }
-        awaits_any
     }
 }

@@ -13,6 +13,7 @@ pub(crate) mod ledger;
 pub(crate) mod lost;
 mod lost_folds;
 pub(crate) mod lost_purges;
+mod lost_resends;
 pub(crate) mod lost_versions;
 pub(crate) mod parts;
 pub(crate) mod purge;

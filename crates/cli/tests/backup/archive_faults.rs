@@ -41,18 +41,6 @@ fn rot_is_mended_by_the_next_backup_and_in_the_archive_by_itself() {
 }
 
 #[test]
-fn an_unreadable_file_of_the_archive_is_written_again() {
-    let (cluster, archive) = archiving(1);
-    catch_up(&cluster);
-    let path = files(format!("{archive}/chunks")).remove(0);
-    // No system gives the bytes of a link to itself.
-    std::os::unix::fs::symlink(&path, format!("{archive}/loop")).unwrap();
-    fs::rename(format!("{archive}/loop"), &path).unwrap();
-    wait_until("it is written again", || fs::read(&path).is_ok());
-    assert_restores_alike(&cluster, &archive);
-}
-
-#[test]
 fn backups_go_on_while_the_leader_tidies() {
     let (mut cluster, _) = archiving(1);
     cluster.kill(0);

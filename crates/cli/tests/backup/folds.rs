@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::fs;
+use std::path::PathBuf;
 
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde_json::Value;
-use tessera_testkit::cluster::{Cluster, wait_until};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::archive::catch_up;
-use crate::{TESSERA, back_up, exported, files, get, refused, restored, resume, stopped_at};
+use crate::{FACTS, TESSERA, back_up, exported, files, get, refused, restored, resume, save, stopped_at};
 
 /// With two rows for each, one of which has a blank node.
 const RECORDS: usize = 6_000;
@@ -207,6 +209,52 @@ fn a_backup_begins_again_if_a_release_goes_while_it_is_copied() {
     assert_has(&restored(&place), 3);
 }
 
+fn chunks(cluster: &Cluster) -> BTreeSet<PathBuf> {
+    let is_chunk = |file: &_| fs::read(file).is_ok_and(|it| it.starts_with(tessera_rdf::Chunk::MAGIC));
+    cluster.files(0).into_iter().filter(is_chunk).collect()
+}
+
+#[test]
+fn a_backup_that_begins_again_fetches_nothing_twice() {
+    let cluster = cluster(1);
+    let place = cluster.directory().join("backup").display().to_string();
+    save(&cluster, "drafted?draft=kept", FACTS);
+    let drafted = chunks(&cluster);
+    send(&cluster, 0, &[]);
+    let stops = "backup-before-chunks=stop@1,backup-before-chunks=stop@2";
+    let backup = stopped_at(&cluster, stops, &["backup", &place]);
+    (1..4).for_each(|night| send(&cluster, night, &["--again"]));
+    wait_for_stored(&cluster, &[1, 2, 3]);
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+    let stopped = waitpid(Some(Pid::from_child(&backup)), WaitOptions::UNTRACED).unwrap();
+    assert!(stopped.is_some_and(|(_, status)| status.stopped()) && !drafted.is_empty());
+    drafted.iter().for_each(|file| fs::remove_file(file).unwrap());
+    let output = resume(backup);
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_resend_gives_no_other_labels_to_the_base_of_a_difference() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let put = |cluster: &Cluster, day: &str| {
+        let (path, rows) = (
+            format!("/batches/{day}?graph=x:lab&replace=true"),
+            format!("<x:ann> <x:at> [ <x:on> '{day}' ] ."),
+        );
+        retried(|| cluster.send(0, "PUT", &path, "text/turtle", &rows))
+    };
+    assert_eq!(put(&cluster, "monday").status, 201);
+    let first = chunks(&cluster);
+    cluster.tessera(&["run"]);
+    assert_eq!(put(&cluster, "tuesday").status, 201);
+    cluster.kill(0);
+    first.iter().for_each(|file| fs::remove_file(file).unwrap());
+    cluster.start_all();
+    wait_until("the loss is known", || cluster.status(0)["lost_batches"].is_object());
+    let answer = put(&cluster, "monday");
+    assert!(answer.status == 410 && answer.text.contains("would relabel"), "{answer:?}");
+}
+
 #[test]
 fn an_old_disk_takes_back_lost_folds_and_purges() {
     for has_lost_purge in [false, true] {
@@ -245,8 +293,7 @@ fn a_tag_after_a_purge_is_verified_after_a_fold_and_any_backup_refills_a_collect
     cluster.tessera(&["verify", "--version", &cited]);
 
     cluster.kill(0);
-    let is_chunk = |file: &_| fs::read(file).unwrap().starts_with(tessera_rdf::Chunk::MAGIC);
-    cluster.files(0).into_iter().filter(is_chunk).for_each(|file| fs::remove_file(file).unwrap());
+    chunks(&cluster).iter().for_each(|file| fs::remove_file(file).unwrap());
     cluster.start_all();
     let is_lost =
         || get(&cluster, "/admin/restore").as_array().unwrap().iter().any(|it| it["batch"] == "night-2");

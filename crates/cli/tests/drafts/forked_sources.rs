@@ -200,3 +200,39 @@ fn a_salvage_of_both_sides_gives_a_source_the_head_of_the_later() {
     new.ok("restore --last-seen 50 --keep-lost-batches", &place);
     assert_eq!(new.select("", "?x :is :g"), "b d");
 }
+
+#[test]
+fn a_lost_release_whose_file_was_sent_again_counts_where_it_was_first_sent() {
+    let send = |site: &Site, day: &str| {
+        site.ok(
+            "ingest --replace --graph x:g",
+            &site.file("lab.ttl", &format!(":a :is :g . [] :is :{day} . :{day} :is :g .")),
+        );
+        site.ok("run", "");
+    };
+    let (mut site, place) = forked_from_archive(
+        Site::start(1),
+        &|site| send(site, "monday"),
+        &|site| ["tuesday", "wednesday"].into_iter().for_each(|day| send(site, day)),
+        &|site| send(site, "tuesday"),
+    );
+    site.ok("restore --last-seen 50", &place);
+    site.ok("verify", "");
+    let held = |site: &Site| [site.select("", "?x :is :g"), site.select("", "?b :is ?x FILTER isBlank(?b)")];
+    assert_eq!(held(&site), ["a wednesday", "wednesday"]);
+    site.restart(0, "");
+    site.ok("backup", &site.path("backup"));
+    site.kill(0);
+    site.tessera(&[
+        "salvage",
+        site.data(0).to_str().unwrap(),
+        "--accept-old-disks",
+        "--to",
+        &site.path("salvaged"),
+    ]);
+    for place in ["backup", "salvaged"] {
+        let new = Site::start(1);
+        new.ok("restore --last-seen 60", &site.path(place));
+        assert_eq!(held(&new), ["a wednesday", "wednesday"]);
+    }
+}
