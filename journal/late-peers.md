@@ -48,14 +48,21 @@ Sixteen counts at once failed after 30 s with "no node that is up holds it": the
 ## Figures
 48 local nodes, or 8 for the counts, with limits on their CPU. Each is one run, on a machine that other work overloaded.
 
-| | now, in a debug build |
-|---|---|
-| rounds in 10 s, before and 20 s after the leader was 6 s late | 23; 15 |
-| 960 first look-ups | all answered, over 2,817 new connections. The median fell from 12 s to 1.5 s. |
-| 16 counts at once, of which one alone takes 5.8 s | all answered within 68 s |
+| | 0.6, a release build | now, a debug build |
+|---|---|---|
+| rounds in 10 s, before and 20 s after the leader was 6 s late | 23; **0** | 23; 15 |
+| 960 first look-ups | **942 fail,** over 15,502 new connections | none fails, over 2,817. The median falls from 12 s to 1.5 s. |
+| 16 counts at once | **5 fail,** and the others take 92 s, where one alone takes 8.3 | none fails. They take 68 s, where one alone takes 5.8. |
+| leaders after one is killed, among 200 nodes | several, as reported | one |
+
+The changes were measured only together, and not on real machines. The first look-ups are still slow while each pair shakes hands once.
+
+**Not mended:** an upload to the leader of 200 starved nodes still costs an election. No query failed then, and the slowest took 4.2 s. The leader's urgent threads have no more right to the core than the upload has, which sharing connections does not change.
 
 ## What it costs
-- A call passes through the connection's task, and its handler has a task of its own.
+- A call passes through the connection's task, and its handler has a task of its own. With debug builds on 12 local nodes, taken in turn, a look-up cost 9.6, 8.9 and 9.8 ms of CPU in all, where 0.6 took 9.2, 7.8 and 9.1.
+  A first run of 4 million triples took 27.4, 27.3 and 27.4 s of CPU against 24.9, 25.1 and 26.0. Two more pairs, counted by thread, gave 21.6 and 23.9 against 23.1 and 22.7.
+  Only the urgent threads took more in both, by 8 and 17%. These include the changes to [the links](memory-of-links.md), and the machine was overloaded. Release builds have not been compared.
 - A lost packet delays all small calls to that peer in that lane, and not only one.
 - After a cut has healed, a call may wait up to half a second longer than it did, for its connection to be judged.
 - Each pair still has a connection in each direction and lane, where the proposal had one for both directions.
