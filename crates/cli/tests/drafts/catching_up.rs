@@ -42,6 +42,18 @@ impl Site {
     }
 }
 
+/// No flag publishes a release over a head that the `live` changes move from this place on. So it becomes an update with the same effect.
+fn give_way(change: &mut Change, live: &[Change], from: usize) {
+    let Change::Batch(_, rows) = change else { return };
+    let Some(&Row::Clear(graph)) = rows.first() else { return };
+    let clears = |own: &str| {
+        live.iter().any(|it| matches!(it, Change::Batch(id, rows) if id == own && rows.iter().any(|it| matches!(it, Row::Clear(its) if *its == graph))))
+    };
+    if live[from..].iter().any(|(Change::Batch(id, _) | Change::Withdrawal(id))| clears(id)) {
+        rows.insert(0, Row::Clear(graph));
+    }
+}
+
 #[test]
 fn a_draft_that_has_caught_up_is_the_closure_of_the_live_changes_and_then_its_own() {
     let mut caught_up = 0;
@@ -64,8 +76,9 @@ fn a_draft_that_has_caught_up_is_the_closure_of_the_live_changes_and_then_its_ow
         extend(&mut live, 6);
         let (mut drafted, (site, bulk)) = (live.clone(), Site::with_a_large_draft(&live));
         extend(&mut drafted, 6);
-        drafted[6..].iter().for_each(|change| site.save(change, "--draft night"));
         extend(&mut live, 8);
+        drafted[6..].iter_mut().for_each(|change| give_way(change, &live, 6));
+        drafted[6..].iter().for_each(|change| site.save(change, "--draft night"));
         site.ok("dataset create open --graphs x:open/a", "");
         let (ended, before) =
             site.publish_around("--force", || live[6..].iter().for_each(|change| site.save(change, "")));

@@ -1,4 +1,4 @@
-//! An edit through a dataset does to the sources only what its rows do.
+//! An edit, also through a dataset, does to the sources only what its rows do.
 
 use crate::{PREFIXES, Site};
 
@@ -49,9 +49,8 @@ fn a_deletion_without_a_graph_masks_just_what_is_held_at_its_place_in_the_reques
 #[test]
 fn a_put_to_a_sources_graph_says_what_it_has_left_out() {
     let site = Site::start(1);
-    site.ok("dataset create study --graphs x:lab", "");
     site.ok(LAB, &site.file("monday.ttl", ":ann :group 'A' ."));
     let document = r#"{"@context": {"group": "x:group"}, "@id": "x:ann", "group": "B", "alergy": "none"}"#;
-    let answer = site.ask("PUT", "/datasets/study/store?graph=x:lab", "application/ld+json", document).json();
+    let answer = site.ask("PUT", "/store?graph=x:lab", "application/ld+json", document).json();
     assert!(answer["left_out"].as_str().is_some_and(|it| it.contains("alergy")), "{answer}");
 }
