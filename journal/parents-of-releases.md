@@ -20,5 +20,5 @@ It costs a release two more reads of the catalog, and small whole releases are n
 
 ## The lists of graphs
 `Sources` kept a head with three strings for each graph of each release, and most questions went through all of them. It now keeps releases by source, shares a list that has not changed, and indexes only where a graph comes or goes (`writes/releases.rs`).
-That alone left a node at 1,395 MiB after 170 patches of 1,000 graphs with IRIs of 2 KB, since the log, the volumes and each fold hold copies of the records. So records that are read share an equal list too.
+That alone left a node at 1,395 MiB after 170 patches of 1,000 graphs with IRIs of 2 KB, since the log, the volumes and each fold hold copies of the records. So records that are read share an equal list too: 246 MiB after 300 patches.
 The other option was to record only the graphs that a release gains. That is smaller still, but is right only while no restore puts a `DROP` beneath a release.

@@ -223,6 +223,8 @@ pub(super) fn even_out_after_purge(mut twins: [&Twin; 2]) {
     twins.sort_by_key(|twin| twin.latest());
     if twins[0].latest() < twins[1].latest() {
         twins[0].site.ok("admin purge", "");
+        // A purge forgets the changes from before the last one, so both end with two in a row.
+        twins.iter().for_each(|twin| drop(twin.site.ok("admin purge", "")));
     }
 }
 
