@@ -40,4 +40,4 @@ Both need the dictionary to be collected, or a closure to be cleaned one partiti
 
 **Tags that are all kept outgrow the advised disks.** Five nodes, each with the disk that is advised for four, took nights of 2 million triples, with an erasure each week and a tag each month. One was lost after night 45.
 Each tag that had outlived a purge took 25 bytes a triple, and each purge writes all of them anew before it frees any. With two tags and 13 of 79 MiB free, night 48's erasure ran out of room, and its attempts were repeated until the trial was stopped.
-To mend that, a purge must free each tag's old files before it cleans the next.
+To mend that, a purge must free each tag's old files before it cleans the next. When each tag took the place of the last, all 100 nights passed.

@@ -6,4 +6,4 @@
 
 **Fix.** The probe fills a large packet each way, and a step begins again without the nodes that have failed it. See [shared-steps.md](../shared-steps.md).
 
-**Test.** `every_step_ends_beside_a_node_without_inodes` shows the second. No test in the repository drops large packets during a purge.
+**Test.** `a_tag_is_cleaned_without_the_holder_that_has_no_inodes` shows the second. No test in the repository drops large packets during a purge.

@@ -6,4 +6,4 @@
 
 **Fix.** So are those that have failed, and a worker passes over a keeper that cannot take its segment. See [shared-steps.md](../shared-steps.md).
 
-**Test.** `every_step_ends_beside_a_node_without_inodes` in `crates/cli/tests/storage/one_bad_node.rs`.
+**Test.** `a_tag_is_cleaned_without_the_holder_that_has_no_inodes` in `crates/cli/tests/storage/one_bad_node.rs`.

@@ -196,6 +196,24 @@ fn every_step_ends_beside_a_hung_node() {
     every_step_ends_beside(Fault::Hung);
 }
 
+/// No earlier fault has taken the node's partitions from it.
+#[test]
+fn a_tag_is_cleaned_without_the_holder_that_has_no_inodes() {
+    let Some(site) = Site::start(Fault::NoInodes) else { return };
+    let cluster = &site.cluster;
+    site.release(0);
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["tag", "paper"]);
+    site.release(1);
+    cluster.tessera(&["run", "--rebuild"]);
+    site.under_fault(|| {
+        assert_eq!(retried(|| cluster.send(0, "POST", "/admin/purge?keep-tags=true", "", "")).status, 202);
+        wait_until("the purge has its version", || cluster.status(0)["version"] == 3);
+    });
+    site.assert_holds(1, &[]);
+    site.assert_holds(0, &["--version", "paper"]);
+}
+
 #[test]
 fn a_holder_that_reads_no_copy_is_replaced_if_another_can_stand_in_and_is_otherwise_waited_for() {
     for (nodes, sleep_ms) in [(4, 3_600_000), (3, 15_000)] {
