@@ -38,8 +38,9 @@ The plan was that a deletion stores nothing if no graph holds its triple. That r
 The first `COPY` paired any equal structure. An old test then failed: withdrawing a `DROP` attached Monday's donor to Tuesday's sample. So `COPY` and `MOVE` keep no node that another graph has or may get back, and none within a dataset, which cannot see the other graphs. Those structures become corrections.
 
 ## The model test
-`model/requests.rs` sends 100 random requests for each seed to one node, with a fold after every few releases. It takes about a minute a seed on a crowded machine. It found two mistakes in these changes, which no script showed:
+`model/requests.rs` sends 100 random requests for each seed to one node, with a fold after every few releases. It takes about a minute a seed on a crowded machine. It fails on 0.6, and found what no script showed:
 - `DROP ALL` left a source of quads listed if that owned the unnamed graph.
+- [After a purge, any sealed patch stopped the folds](bugs/source-sealed-patch-stops-folds-after-purge.md), as it did in 0.6.
 - A deletion without a graph, sent while no source existed, would have stopped the folds of one that had been dropped and came back. That was found by reading, after the test had waited in vain for another reason: a draft's base is kept for ten minutes.
 
 ## What stays open

@@ -75,9 +75,11 @@ impl Folder {
             let Some(label) = volume.labels.first() else { continue };
             let notes = match self.sealed.remove(&label.id) {
                 Some(notes) => notes,
-                None => Arc::new(Notes::of(
-                    node.read_volume(&catalog, volume).await?.batches.iter().map(|(id, it)| (id, it)),
-                )),
+                None => {
+                    // Only the ledger knows which purge has rewritten them.
+                    let page = catalog.page(volume.sequences(), &*node.read_volume(&catalog, volume).await?);
+                    Arc::new(Notes::of(page.iter().map(|(id, it)| (id, it))))
+                }
             };
             sealed.insert(label.id, notes);
         }
