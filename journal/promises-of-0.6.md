@@ -22,7 +22,7 @@ Each run had 44 scenarios, on six cores of a crowded machine, and took 12 minute
 
 Neither record has a wrong answer, a loss or a leak. The two further known issues are leaks that were found by hand, and listed between the runs.
 The broken promise is that the job goes on. In the first run a full disk stalled a purge, which has been mended since. In the second, two erasures each took over the two minutes that are allowed, while one fault followed another.
-One [began again](../known_issues/erase-begins-again-for-each-tag.py) for each of two deleted tags. The other waited behind a purge that took 94 s amid partitions.
+One [began again](bugs/erase-begins-again-for-each-tag.md) for each of two deleted tags. The other waited behind a purge that took 94 s amid partitions.
 At 1d894ab9, with the mend for the full disk, only the scenario with disks and the three of nights were run again, with seed 6112. They passed.
 The whole check was then repeated with a release build of 81e43563, seed 6113 and eight jobs. All 44 scenarios passed: 47 promises held, 10 are broken by known issues, and 8 were not checked.
 Only [one mend](bugs/garbage-hid-the-last-chance-of-a-purge.md) came after it.
@@ -52,10 +52,10 @@ The first three could fail the suite's own scenarios, and two did so with the fi
 | After a purge, a source of quads took 30 triples in the place of 1,000 without `--force`. Its limit of loss for each predicate had never held. | the consortium; the second by its mender | mended |
 | With two nodes cut from each other, a purge waited for ever. | the consortium | mended |
 | A draft that a later night had overtaken stopped every `erase`. After the mend, such a draft kept a record's values, and `erase` said "erased". | the consortium; by hand | mended; `erase` names the draft |
-| A tag that was deleted meanwhile made `erase` exit with 2, or wait for five minutes. | the consortium | it [begins again](../known_issues/erase-begins-again-for-each-tag.py) |
+| A tag that was deleted meanwhile made `erase` exit with 2, or wait for five minutes. | the consortium | it [begins again](bugs/erase-begins-again-for-each-tag.md) |
 | A correction that had outlived its record stayed through `erase`. | by hand | `erase` lists it, and says "purged" |
 | The same, if only a tag has it. | by hand | [open](../known_issues/erase-misses-correction-in-tag.py) |
-| After a fork, a value that the other side gave to an erased record stays through a repeated `erase`. | by hand | [open](../known_issues/erase-misses-record-from-fork.py) |
+| After a fork, a value that the other side gave to an erased record stays through a repeated `erase`. | by hand | [open](bugs/erase-misses-record-from-fork.md) |
 | With one disk of five full, a purge that keeps a tag waits, and no version comes. | the consortium | mended |
 
 Two known issues showed too, and were mended: the 409 for senders of a release that had been saved, and the refusal of a draft that was edited during a purge.

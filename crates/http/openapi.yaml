@@ -1131,10 +1131,12 @@ paths:
       parameters:
         - { name: unclear, in: query, schema: { type: boolean, default: true }, description: Whether to list the triples of unclear nodes. }
         - { name: tagged, in: query, schema: { type: integer }, description: "A tagged version, to search what a purge would keep of it." }
+        - { name: kept, in: query, schema: { type: integer }, description: "An earlier version, to search in the place of the latest." }
+        - { name: take, in: query, schema: { type: boolean, default: false }, description: Whether the unclear nodes count as records. }
       requestBody:
         required: true
-        description: Terms as N-Triples writes them. A list of two is a term and a record that is known to be its own.
-        content: { application/json: { schema: { type: array, items: { type: [string, array] } } } }
+        description: Terms as N-Triples writes them. A list of two is a term and a record that is known to be its own. An object is one of the `leads` of another answer, or has a term under `spared` that is not the person's.
+        content: { application/json: { schema: { type: array, items: { type: [string, array, object] } } } }
       responses:
         "200":
           description: What `tessera erase` would delete.
@@ -1148,9 +1150,15 @@ paths:
                   terms: { $ref: "#/components/schemas/Names", description: "Those that its files have, and their aliases." }
                   quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
                   batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
-                  unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The other triples of whatever links to the terms, of the blank nodes that they link to, and of the blank nodes below all those." }
+                  unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The further triples that would go if the unclear nodes were records." }
                   further_links: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes, or that are in graphs which those name." }
-                  owned: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The IRIs of the records that the paths of `/admin/owns` lead to, each after the term that owns it. Their triples are among the `quads`." }
+                  owned: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "What `/admin/block` needs to keep the records out, each after the term that owns it. Their triples are among the `quads`." }
+                  leads: { type: array, items: { type: object }, description: "The aliases, records, waypoints and keys to look for in other versions and drafts. Each has a `term`, a `kind` and an `owner`." }
+                  shared: { type: array, items: { type: object }, description: Those of the leads that somebody else has too. }
+                  doubted: { $ref: "#/components/schemas/Names", description: "The unclear nodes, and the further ones that those lead to." }
+                  earlier: { type: array, items: { type: integer }, description: The earlier versions that are kept or have a tag. }
+                  corrected: { type: array, items: { type: integer }, description: Those of them whose next version has brought only edits. }
+                  needs_rebuild: { type: boolean, description: "Whether a purge can keep this tagged version only after a redaction, which may be empty." }
                   undecided: { $ref: "#/components/schemas/Names", description: "If a term is blocked already, the latest releases in which unclear nodes have lost their links to a blocked term." }
                   without_key: { $ref: "#/components/schemas/Names", description: "The blank nodes among the terms, the records and their aliases that a later release could bring back, since no rule gives a key for them." }
                   drafted_graphs: { $ref: "#/components/schemas/Names", description: Patterns of the graphs to which the draft's own batches may add any of the triples. }

@@ -161,10 +161,28 @@ pub struct Mentions {
     /// The triples that name any of those, or have a term as a datatype, and those of the terms' records. Each is three terms,
     /// and a fourth for its graph unless that is the unnamed one.
     pub quads: Vec<Vec<String>>,
-    /// The IRIs of the records that the [paths](crate::OwningPath) lead to, each after the term that owns it.
+    /// What the filter needs to keep the records out, each after the term that owns it.
     #[serde(default)]
     pub owned: Vec<[String; 2]>,
-    /// The other triples of whatever else links to the terms, of the blank nodes that they link to, and of the blank nodes below all those.
+    /// What to look for in other versions and drafts.
+    #[serde(default)]
+    pub leads: Vec<crate::Lead>,
+    /// Those of the leads that somebody else has too.
+    #[serde(default)]
+    pub shared: Vec<crate::Lead>,
+    /// The unclear nodes, and the further ones that those lead to.
+    #[serde(default)]
+    pub doubted: Vec<String>,
+    /// The earlier versions that are kept or have a tag.
+    #[serde(default)]
+    pub earlier: Vec<u64>,
+    /// Those of them whose next version has brought only edits.
+    #[serde(default)]
+    pub corrected: Vec<u64>,
+    /// Whether no purge can keep this tagged version until it has been redacted, if only by an empty patch.
+    #[serde(default)]
+    pub needs_rebuild: bool,
+    /// The further triples that would go if the unclear nodes were the terms' records.
     pub unclear: Vec<Vec<String>>,
     /// Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes, or that are in graphs which those name.
     #[serde(default)]

@@ -80,7 +80,7 @@ pub use runs::{Runs, command::RunCommand};
 pub use settings::archive::{ArchiveClaim, ArchiveNote, ArchiveState};
 pub use settings::lists::DRAFT_OF_LIST;
 pub use settings::protection::Protection;
-pub use settings::redaction::ForTag;
+pub use settings::redaction::{ForTag, redaction_batch};
 pub use settings::shapes::StandingShapes;
 pub use settings::standing::{StandingSettings, has_setting, last_settings, overruled_settings};
 pub use settings::{Settings, command::SettingCommand};

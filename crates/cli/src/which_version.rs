@@ -12,12 +12,18 @@ pub struct WhichVersion {
     at: Option<String>,
 }
 
+/// All that is left of a dataset's version once a purge has dropped it.
+#[derive(serde::Deserialize)]
+struct Numbered {
+    version: u64,
+}
+
 impl WhichVersion {
     /// Its number, unless it is the latest.
     pub fn number(&self, client: &Client) -> anyhow::Result<Option<u64>> {
         Ok(match (&self.version, &self.at) {
             (Some(text), _) if let Ok(number) = text.parse() => Some(number),
-            (Some(tag), _) => Some(client.get::<tessera_api::Version>(&["versions", tag])?.version),
+            (Some(tag), _) => Some(client.get::<Numbered>(&["versions", tag])?.version),
             (None, Some(time)) => client.version_at(time)?,
             (None, None) => None,
         })

@@ -1,18 +1,19 @@
 //! `/admin/block` and `/admin/unblock`, which change the filter. The terms are in the body, which is never logged, and no command has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
-use tessera_api::SettingKind;
+use tessera_api::{Lead, LeadKind, SettingKind};
 use tessera_catalog::{Catalog, Refusal, SettingCommand};
 use tessera_consensus::guarded;
 use tessera_ingest::{Filter, LaterTerm, Marks, Uploads};
 use tessera_node::{Node, now_ms};
 use tessera_query::Known;
+use tessera_rdf::erasure::ALIAS_STEP;
 use tessera_read::Sought;
 use tokio::task::spawn_blocking;
 
@@ -47,6 +48,15 @@ enum Unclear {
 pub(crate) enum TermOrRecord {
     Term(String),
     Record(String, String),
+}
+
+/// One thing that a search is told.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a term, a list of a term and one of its records, a lead, or a term to spare")]
+pub(crate) enum Given {
+    Named(TermOrRecord),
+    Lead(Lead),
+    Spared { spared: String },
 }
 
 type Records = BTreeMap<String, Vec<String>>;
@@ -103,33 +113,56 @@ async fn change(
     Ok(Json(spawn_blocking(move || filter.terms()).await.map_err(Problem::internal)?))
 }
 
-/// With what the filter says of its terms.
-pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<Sought, Problem> {
-    let (catalog, (mut terms, records)) = (uploads.node.catalog().await?, split(all)?);
-    let (records, mut owners) = (records.into_values().flatten().collect(), BTreeMap::new());
-    let mut learnt = Vec::new();
-    let mut known = Known { paths: catalog.owning_paths(), records, ..Known::default() };
-    for LaterTerm { owner, term, marks, is_confined, steps } in uploads.later_terms(&catalog, &terms).await? {
-        match steps {
-            Some(steps) => {
-                known.waypoints.entry(steps).or_default().push(term.clone());
-                owners.insert(term, owner);
+/// With what the filter says of its terms. Only if it `recalls`, the chunks are searched for all that the filter has of those.
+pub(crate) async fn sought(uploads: &Uploads, all: Vec<Given>, recalls: bool) -> Result<Sought, Problem> {
+    let (catalog, mut terms) = (uploads.node.catalog().await?, BTreeSet::new());
+    let (mut known, filter) =
+        (Known { paths: catalog.owning_paths(), ..Known::default() }, uploads.filter(&catalog));
+    for given in all {
+        let (owner, term, kind) = match given {
+            Given::Named(TermOrRecord::Term(term)) => {
+                terms.insert(canonical(&term)?);
+                continue;
             }
-            None if marks.contains(Marks::BLOCKED) => terms.push(term),
-            None if marks.contains(Marks::RECORD) && !is_confined => {
-                known.records.push(term.clone());
-                learnt.push([owner, term]);
+            Given::Spared { spared } => {
+                known.spared.insert(canonical(&spared)?);
+                continue;
             }
-            None => known.unclear.push(term),
+            Given::Named(TermOrRecord::Record(owner, term)) => (owner, term, LeadKind::Record),
+            Given::Lead(Lead { term, kind, owner }) => (owner, term, kind),
+        };
+        let lead = Lead { term: canonical(&term)?, kind, owner: canonical(&owner)? };
+        terms.extend(
+            [&lead.owner].into_iter().chain((lead.kind == LeadKind::Alias).then_some(&lead.term)).cloned(),
+        );
+        known.leads.insert(lead);
+    }
+    let mut owners = Vec::from_iter(terms.iter().filter(|_| recalls).cloned());
+    while !owners.is_empty() {
+        let later = uploads.later_terms(&catalog, &std::mem::take(&mut owners)).await?;
+        for LaterTerm { owner, term, marks, is_confined, steps } in
+            later.into_iter().filter(|it| !known.spared.contains(&it.term))
+        {
+            let kind = match steps {
+                Some(steps) if steps != ALIAS_STEP => LeadKind::Waypoint(steps),
+                None if !marks.contains(Marks::BLOCKED) => LeadKind::Record,
+                _ if filter.marks(term.as_bytes()).contains(Marks::BLOCKED) => LeadKind::Alias,
+                // Its own block has been lifted.
+                _ => continue,
+            };
+            owners.extend((kind == LeadKind::Alias && terms.insert(term.clone())).then(|| term.clone()));
+            known.settled.extend(marks.contains(Marks::ERASED).then(|| term.clone()));
+            let is_sure = kind == LeadKind::Alias || (!is_confined && marks.contains(Marks::RECORD));
+            if is_sure { &mut known.leads } else { &mut known.unclear }.insert(Lead { term, kind, owner });
         }
     }
-    let filter = uploads.filter(&catalog);
+    known.leads.retain(|it| !known.spared.contains(&it.term));
     let find = move || {
         let filter = &filter;
         let with = |marks| terms.iter().filter(move |it| filter.marks(it.as_bytes()).contains(marks));
         let (erased, is_any_blocked) =
             (with(Marks::ERASED).cloned().collect(), with(Marks::BLOCKED).next().is_some());
-        Sought { terms, known, owners, learnt, erased, is_any_blocked, tagged: None }
+        Sought { terms, known, erased, is_any_blocked, ..Sought::default() }
     };
     spawn_blocking(find).await.map_err(Problem::internal)
 }

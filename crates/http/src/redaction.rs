@@ -7,7 +7,7 @@ use axum::extract::Path;
 use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use tessera_api::BatchKind;
-use tessera_catalog::{DraftCommand, Purpose, ToDraft, scratch_draft};
+use tessera_catalog::{DraftCommand, Purpose, ToDraft, redaction_batch, scratch_draft};
 use tessera_ingest::{NewBatch, Uploads};
 use tessera_node::now_ms;
 use tessera_read::{Reads, Wanted};
@@ -26,14 +26,29 @@ pub(crate) async fn redact(
     if !catalog.settings.tags().values().any(|it| *it == version) {
         return Err(Problem::not_found(format!("version {version} has no tag")));
     }
-    let job = node.consensus.open(Purpose::Read(catalog.closure_for_tag(version))).await?;
+    let interrupted = || {
+        Problem::retry(format!(
+            "a purge or another erasure has interrupted the redaction of version {version}"
+        ))
+    };
+    let closure = catalog.closure_for_tag(version);
+    let job = match node.consensus.open(Purpose::Read(closure)).await {
+        Err(_) if node.catalog().await?.closure_for_tag(version) != closure => return Err(interrupted()),
+        job => job?,
+    };
     drop(catalog);
     node.propose(DraftCommand::OpenRedaction { job: job.id() }.into()).await?;
-    let (name, id) = (scratch_draft(job.id()), format!("redaction-{}", job.id()));
+    let (name, id) = (scratch_draft(job.id()), redaction_batch(job.id()));
     let draft = Some(ToDraft { name: name.clone(), at_ms: now_ms(), ..ToDraft::default() });
     let new = NewBatch { draft, is_erasure: true, ..caller.new_batch(id, BatchKind::Patch) };
-    Box::pin(crate::save::save_body(&uploads, new, &headers, body)).await?;
-    drop(reads.versions.open(Wanted { draft: Some(name), ..Wanted::default() }).await?);
-    node.propose(DraftCommand::Redact { job: job.id() }.into()).await?;
-    Ok(Json(()))
+    let redaction = async {
+        Box::pin(crate::save::save_body(&uploads, new, &headers, body)).await?;
+        drop(reads.versions.open(Wanted { draft: Some(name.clone()), ..Wanted::default() }).await?);
+        node.propose(DraftCommand::Redact { job: job.id() }.into()).await?;
+        Ok(Json(()))
+    };
+    match redaction.await {
+        Err(_) if node.catalog().await?.draft(&name).is_err() => Err(interrupted()),
+        outcome => outcome,
+    }
 }

@@ -19,6 +19,7 @@ use tessera_catalog::InputCommand;
 use tessera_node::{Node, shortened};
 use tessera_query::{Exported, Form, Syntax};
 use tessera_read::{ProofFormat, Reads, VersionReader, negotiate};
+use tessera_writes::belonging::Answer;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -272,6 +273,11 @@ struct MentionsOptions {
     unclear: Option<bool>,
     /// The number of a version that has a tag.
     tagged: Option<u64>,
+    /// The number of an earlier version that the purge will drop.
+    kept: Option<u64>,
+    /// Whether the unclear nodes count as records.
+    #[serde(default)]
+    take: bool,
 }
 
 /// The terms are in the body, which is never logged.
@@ -279,8 +285,8 @@ async fn mentions(
     reads: WithReads,
     http: http::Version,
     (Extension(uploads), draft): (Extension<Arc<tessera_ingest::Uploads>>, InDraft),
-    Query(MentionsOptions { unclear, tagged }): Query<MentionsOptions>,
-    Json(terms): Json<Vec<crate::blocking::TermOrRecord>>,
+    Query(MentionsOptions { unclear, tagged, kept, take }): Query<MentionsOptions>,
+    Json(terms): Json<Vec<crate::blocking::Given>>,
 ) -> Result<Response, Problem> {
     // Its segments may be lost, and are then waited for only as long as it has a tag.
     if let Some(version) = tagged
@@ -288,16 +294,24 @@ async fn mentions(
     {
         return Err(Problem::new(StatusCode::GONE, format!("version {version} has no tag")));
     }
-    let terms = tessera_read::Sought { tagged, ..crate::blocking::sought(&uploads, terms).await? };
+    if let Some(version) = kept {
+        uploads
+            .node
+            .catalog()
+            .await?
+            .check_readable(version)
+            .map_err(|it| Problem::new(StatusCode::GONE, it))?;
+    }
+    let (earlier, keep) = (tagged.or(kept), (unclear == Some(false)).then_some(Answer::Keep));
+    let terms = tessera_read::Sought {
+        earlier,
+        is_tagged: tagged.is_some(),
+        answer: take.then_some(Answer::Erase).or(keep),
+        ..crate::blocking::sought(&uploads, terms, earlier.is_none()).await?
+    };
     Ok((
         [(CONTENT_TYPE, "application/json")],
-        body(
-            reads
-                .batches
-                .mentions(reads.queries.clone(), terms, draft.0.map(|it| it.name), unclear.unwrap_or(true))
-                .await?,
-            http,
-        )?,
+        body(reads.batches.mentions(reads.queries.clone(), terms, draft.0.map(|it| it.name)).await?, http)?,
     )
         .into_response())
 }

@@ -1,5 +1,5 @@
-//! Finds the terms that releases have [shown](crate::sieve) to be an erased person's. The filter has only their hashes, so the holders
-//! of the chunks look for those.
+//! Finds the terms that erasures and [releases](crate::sieve) have shown to be an erased person's. The filter has only their hashes, so the
+//! holders of the chunks look for those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use tessera_catalog::Catalog;
 use tessera_node::priority::spawn_in_background;
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
-use tessera_rdf::erasure::waypoint_iri;
+use tessera_rdf::erasure::{ALIAS_STEP, waypoint_iri};
 use tessera_rdf::{Chunk, Kind};
 
 use crate::Uploads;
@@ -87,7 +87,7 @@ impl Find {
 }
 
 impl Uploads {
-    /// Those of these `owners`, in any batch. No chunk is read unless a release has shown any.
+    /// Those of these `owners`, in any batch. No chunk is read unless the filter has any.
     pub async fn later_terms(
         &self,
         catalog: &Arc<Catalog>,
@@ -95,9 +95,9 @@ impl Uploads {
     ) -> Result<BTreeSet<LaterTerm>, Error> {
         let filter =
             self.whole_filter(catalog, &Vec::from_iter(catalog.drafts.open().keys().cloned())).await?;
-        let (open_steps, owners, node) = (Arc::new(filter.open_steps()), owners.to_vec(), &*self.node);
-        let lists =
-            spawn_in_background(move || filter.later_lists(&owners)).await.map_err(Error::internal)?;
+        let (open_steps, owners, node) =
+            (Arc::new(&filter.open_steps() | &[ALIAS_STEP.to_owned()].into()), owners.to_vec(), &*self.node);
+        let lists = spawn_in_background(move || filter.lists_of(&owners)).await.map_err(Error::internal)?;
         let mut lists = Vec::from_iter(
             lists.into_iter().map(|(owner, list, scope)| ((owner, scope.graphs.is_some()), list)),
         );

@@ -25,10 +25,11 @@ pub use closure::{
     corrections::{Edit, EditedRow, Judged, RowTerms},
     export::{Form, in_parallel},
     graphs::{GraphPage, Holding},
-    mentions::{Known, Mentioned},
+    mentions::Mentioned,
     names::Names,
     orphans::CorrectedSubject,
     structures::CorrectedStructure,
+    whose::{Known, Whose, entries_of},
 };
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;

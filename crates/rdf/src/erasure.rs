@@ -13,6 +13,9 @@ pub const CLASS_SIGNS: [(&[u8], Option<&[u8]>); 5] = [
     (b"<http://www.w3.org/2004/02/skos/core#inScheme>", None),
 ];
 
+/// An erasure notes a person's aliases as [waypoints](waypoint_iri) of this step. No path has it, so it filters nothing.
+pub const ALIAS_STEP: &str = "=";
+
 /// The terms that a row must have, and how many such rows are enough.
 pub type RowPattern = ([Option<Vec<u8>>; 3], Option<usize>);
 

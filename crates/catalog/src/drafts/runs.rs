@@ -160,7 +160,7 @@ impl Catalog {
             let (batches, own) =
                 (self.kept_closure(base)?.batches.clone(), ClosureFiles::clone(self.kept_closure(number)?));
             let own = ClosureFiles { batches, ..own };
-            let is_outdated = self.is_outdated(self.base_of(number)) && !self.is_redacted(number);
+            let is_outdated = self.is_outdated(self.base_of(number)) && !self.is_rebuilt(number);
             let rules = self.rules_of_running_draft();
             return Some(Arc::new(
                 match is_outdated || rules != own.rules || rules.iter().any(|it| it.is_upper()) {

@@ -18,6 +18,14 @@ pub struct ForTag {
     /// Whether an erasure has taken anything from it.
     pub is_redacted: bool,
     is_clean: bool,
+    /// Whether an erasure has computed its upper layer again, even if that took nothing. Before format 17, only a redaction did.
+    #[serde(default)]
+    is_rebuilt: bool,
+}
+
+/// The id of the patch in the scratch draft of a `job` that redacts a tagged version.
+pub fn redaction_batch(job: JobId) -> String {
+    format!("redaction-{job}")
 }
 
 impl Catalog {
@@ -36,6 +44,16 @@ impl Catalog {
     /// Whether the closure with this `number` lacks something that its version had.
     pub fn is_redacted(&self, number: u64) -> bool {
         self.for_tag(number).is_redacted
+    }
+
+    /// Whether the closure with this `number` has an upper layer, which may have kept terms from deleted triples.
+    pub fn needs_rebuild(&self, number: u64) -> bool {
+        self.kept_closure(number).is_some_and(|it| it.rules.iter().any(|it| it.is_upper()))
+            && !self.is_rebuilt(number)
+    }
+
+    pub(crate) fn is_rebuilt(&self, number: u64) -> bool {
+        self.for_tag(number).is_rebuilt || self.is_redacted(number)
     }
 
     fn for_tag(&self, number: u64) -> ForTag {
@@ -94,10 +112,7 @@ impl Catalog {
     /// deleted triples, unless a redaction has rebuilt that.
     pub(crate) fn check_tags_can_be_kept(&self) -> Result<(), Refusal> {
         let is_lost = |number| self.kept_closure(number).is_none_or(|it| self.is_lost(it));
-        let needs_rebuild = |number| {
-            self.kept_closure(number).is_some_and(|it| it.rules.iter().any(|it| it.is_upper()))
-                && !self.is_redacted(number)
-        };
+        let needs_rebuild = |number| self.needs_rebuild(number);
         let refusal = self.tags_whose_closure(needs_rebuild).map(Refusal::TagsCannotBeKept);
         refusal.or_else(|| self.tags_whose_closure(is_lost).map(Refusal::TagsUnreadable)).map_or(Ok(()), Err)
     }
@@ -140,6 +155,7 @@ impl Catalog {
     /// Makes the closure of the scratch draft of a `job` that of the tagged version which it began as. Closes the job.
     pub(crate) fn redact(&mut self, job: JobId) -> Result<(), Refusal> {
         let draft = self.draft(&scratch_draft(job)).map_err(|_| Refusal::Superseded)?;
+        let has_rows = draft.batch(&redaction_batch(job)).is_none_or(|it| it.triples() > 0);
         let old = draft.redacted_closure().filter(|it| *it == self.closure_for_tag(self.base_of(*it)));
         let new = self.closure_of_draft(draft, None).and_then(|it| self.drafts.previews().get(&it));
         let (old, Preview { record, files, .. }) =
@@ -148,7 +164,11 @@ impl Catalog {
         if self.kept_closure(old).is_none_or(|it| it.layout != files.layout) {
             return Err(Refusal::VersionUnreadable(base));
         }
-        let for_tag = Some(ForTag { is_redacted: true, is_clean: false });
+        let for_tag = Some(ForTag {
+            is_redacted: has_rows || self.is_redacted(old),
+            is_clean: false,
+            is_rebuilt: true,
+        });
         self.add_for_tag(Preview { base, record, files, for_tag, ..Preview::default() });
         self.finish(job).map(drop)
     }

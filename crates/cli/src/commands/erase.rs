@@ -1,6 +1,6 @@
 //! `tessera erase`
 //!
-//! First the terms go into the filter, so that nothing can bring them from then on. Then one patch deletes what was shown, in a version of
+//! First the terms and their records go into the filter, so that nothing can bring them from then on. Then one patch deletes what was shown, in a version of
 //! its own, and a purge takes it off the disks. A purge keeps no unused term, so one that its version still knows is still named
 //! by something. After a failure at any step, the same command goes on, from any machine.
 //!
@@ -16,7 +16,8 @@ use tessera_api::{Mentions, TagsInPurge};
 use tessera_client::Client;
 
 use super::erase_filter::{Terms, change_block};
-use super::erase_search::{Found, Unclear, fits_a_request, mentions, search};
+use super::erase_requests::{Asking, Earlier, Unclear, fits_a_request, mentions};
+use super::erase_search::{Found, Past, search};
 use super::erase_waves::Waves;
 use crate::connection::Connection;
 use crate::exit::bad_input;
@@ -61,33 +62,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     erase(&args, args.terms.in_full()?)
 }
 
-/// Begins again if a tag was deleted meanwhile, so that its version could not be searched or redacted.
-fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
-    let client = args.connection.client()?;
-    let is_gone = |error: &anyhow::Error| {
-        error.downcast_ref::<tessera_client::Error>().is_some_and(|it| matches!(it.status(), Some(404 | 410)))
-    };
-    loop {
-        let tags = tagged_versions(&client, args)?;
-        match erase_with_tags(args, asked.clone(), &tags) {
-            Err(error) if is_gone(&error) && !tags.is_subset(&tagged_versions(&client, args)?) => {
-                eprintln!("A tag has been deleted meanwhile, so the erasure begins again.");
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
 /// Those that are to outlive the erasure.
 fn tagged_versions(client: &Client, args: &Args) -> anyhow::Result<BTreeSet<u64>> {
     Ok(client.tags()?.into_values().filter(|it| *it > 0 && !args.drop_tags).collect())
 }
 
-fn erase_with_tags(args: &Args, asked: Vec<String>, tags: &BTreeSet<u64>) -> anyhow::Result<()> {
+fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     let client = args.connection.client()?;
+    let mut tags = tagged_versions(&client, args)?;
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
-    let waves = Waves::find(&client, &asked, (args.unclear, tags))?;
+    let waves = Waves::find(&client, &asked, (args.unclear, &tags))?;
     let (mut unknown, mut is_asserted) = (Mentions::default(), false);
     for wave in waves.iter()? {
         let wave = wave?;
@@ -101,10 +86,12 @@ fn erase_with_tags(args: &Args, asked: Vec<String>, tags: &BTreeSet<u64>) -> any
     }
     waves.for_each(|wave| wave.check_clear(args.unclear))?;
     let (mut terms, mut is_whole, mut is_live) = (BTreeSet::from_iter(asked.clone()), true, false);
+    let mut spared = BTreeSet::new();
     waves.for_each(|wave| {
         is_whole &= wave.show(args.unclear)?;
         is_live |= !wave.live.quads.is_empty();
         terms.extend(wave.live.terms);
+        spared.extend(wave.spared);
         Ok(())
     })?;
     if !args.yes {
@@ -112,9 +99,8 @@ fn erase_with_tags(args: &Args, asked: Vec<String>, tags: &BTreeSet<u64>) -> any
     }
 
     let (terms, too_long): (Vec<_>, _) = terms.into_iter().partition(fits_a_request);
+    waves.for_each(|wave| wave.block_records(&client, args.unclear))?;
     change_block(&client, "block", (args.unclear, true), &terms)?;
-    waves
-        .for_each(|wave| change_block(&client, "block", (args.unclear, false), &wave.to_block()).map(drop))?;
     tessera_failpoints::failpoint("erase-after-block");
     let (version, mut has_more) =
         (super::run::publish(&client, false, &Progress::start(), |_| {})?.version, false);
@@ -130,12 +116,12 @@ fn erase_with_tags(args: &Args, asked: Vec<String>, tags: &BTreeSet<u64>) -> any
     if args.drop_tags {
         client.tags()?.keys().try_for_each(|name| client.delete(&["tags", name], true))?;
     }
-    waves.for_each(|wave| wave.redact(&client))?;
+    waves.for_each(|wave| wave.redact(&client).map(|done| tags = &tags & &done))?;
     tessera_failpoints::failpoint("erase-after-redaction");
     waves.for_each(|wave| wave.delete(&client))?;
     let progress = Progress::start();
     let deleted = super::run::publish(&client, false, &progress, |_| {})?;
-    if !tagged_versions(&client, args)?.is_subset(tags) {
+    if !tagged_versions(&client, args)?.is_subset(&tags) {
         ensure!(
             args.yes,
             "deleted, but a version has been tagged meanwhile. Run this again before any purge"
@@ -145,8 +131,12 @@ fn erase_with_tags(args: &Args, asked: Vec<String>, tags: &BTreeSet<u64>) -> any
     is_whole &= super::corrections::has_no_orphans(&client)?;
     if args.no_purge {
         // This also gives each draft a base without the triples.
-        let Found { live, drafts, .. } =
-            search(&client, &terms, (Some(Unclear::Keep), &BTreeSet::new()), "the deletion is not checked")?;
+        let Found { live, drafts, .. } = search(
+            &client,
+            &terms,
+            (Some(Unclear::Keep), Past::Spared(&spared)),
+            "the deletion is not checked",
+        )?;
         let is_gone = live.quads.is_empty() && drafts.iter().all(|(_, found)| found.quads.is_empty());
         ensure!(is_gone, "deleted, but {SENT_AGAIN}");
         progress.line(format!(
@@ -162,7 +152,7 @@ fn erase_with_tags(args: &Args, asked: Vec<String>, tags: &BTreeSet<u64>) -> any
     }
     let purged = super::run::follow(&client, client.start_purge(Some(args.tags()))?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
-    let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), None))?;
+    let left = what_is_left(&client, &terms, None)?;
     check_erased(&left, &progress)?;
     tagged_versions(&client, args)?
         .into_iter()
@@ -220,6 +210,11 @@ fn refuse_unknown(
     )))
 }
 
+fn what_is_left(client: &Client, terms: &[String], earlier: Option<Earlier>) -> anyhow::Result<Mentions> {
+    let (terms, asking) = (terms.iter().cloned().collect(), Asking { choice: Some(Unclear::Keep), earlier });
+    mentions(client, &terms, (&BTreeSet::new(), &BTreeSet::new()), asking)
+}
+
 fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
     if !left.similar.is_empty() {
         progress.line(format!(
@@ -257,7 +252,10 @@ fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
 }
 
 fn check_redacted(client: &Client, terms: &[String], version: u64) -> anyhow::Result<()> {
-    let left = mentions(client, terms, &[], (Some(Unclear::Keep), Some(version)))?.terms.join(", ");
+    let left = match what_is_left(client, terms, Some(Earlier::Tagged(version))) {
+        Err(_) if !client.tags()?.values().any(|it| *it == version) => return Ok(()),
+        left => left?.terms.join(", "),
+    };
     ensure!(
         left.is_empty(),
         "purged, but the tagged version {version} still has {left}: a graph's name or a rule has it"

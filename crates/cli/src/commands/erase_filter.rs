@@ -6,7 +6,7 @@ use serde::Serialize;
 use tessera_api::{OwningPath, Prefixes};
 use tessera_client::{Client, Method};
 
-use super::erase_search::{Unclear, portions};
+use super::erase_requests::{Unclear, portions};
 use super::explain::parse_prefix;
 use crate::connection::Connection;
 use crate::exit::bad_input;

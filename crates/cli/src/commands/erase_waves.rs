@@ -2,24 +2,27 @@
 //!
 //! The waves wait in a nameless file, so that all are checked and shown before any is deleted, and only one is in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 
 use serde::{Deserialize, Serialize};
 use tessera_api::{ERASURE_PREFIX, Mentions};
 use tessera_client::{Client, Method, Target};
+use tessera_query::entries_of;
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
-use super::erase_search::{Found, Unclear, records_in, search};
+use super::erase_filter::change_block;
+use super::erase_places::status;
+use super::erase_requests::{Unclear, fits_a_request};
+use super::erase_search::{Found, Past, listed, search};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::table::table;
 use crate::units::count;
 
 const TERMS_PER_WAVE_MAX: usize = 10_000;
-const TERMS_LISTED_MAX: usize = 50;
 
 /// What goes of some people.
 #[derive(Serialize, Deserialize)]
@@ -30,8 +33,8 @@ pub struct Wave {
     drafts: Vec<(String, Mentions)>,
     tagged: Vec<Mentions>,
     overtaken: BTreeSet<String>,
-    /// The IRIs of their records, each after the term that it belongs to.
-    records: Vec<[String; 2]>,
+    pub spared: BTreeSet<String>,
+    is_in_kept: bool,
 }
 
 pub struct Waves(File);
@@ -41,18 +44,18 @@ impl Waves {
     pub fn find(
         client: &Client,
         terms: &[String],
-        options: (Option<Unclear>, &BTreeSet<u64>),
+        (choice, tags): (Option<Unclear>, &BTreeSet<u64>),
     ) -> anyhow::Result<Self> {
         let (file, all) = (tempfile::tempfile()?, BTreeSet::from_iter(terms));
         let (mut out, mut left, mut size) = (BufWriter::new(&file), terms, TERMS_PER_WAVE_MAX);
         while !left.is_empty() {
             size = size.min(left.len());
-            match Wave::find(client, &left[..size], &all, options) {
+            match Wave::find(client, &left[..size], &all, (choice, Past::Tags(tags))) {
                 Ok(wave) => {
                     writeln!(out, "{}", serde_json::to_string(&wave)?)?;
                     left = &left[size..];
                 }
-                Err(error) if size > 1 && is_too_much(&error) => size = size.div_ceil(4),
+                Err(error) if size > 1 && status(&error) == Some(422) => size = size.div_ceil(4),
                 Err(error) => return Err(error),
             }
         }
@@ -73,70 +76,38 @@ impl Waves {
     }
 }
 
-fn is_too_much(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<tessera_client::Error>().is_some_and(|it| it.status() == Some(422))
-}
-
 impl Wave {
     /// For the terms that are `asked`, which are among `all`.
     fn find(
         client: &Client,
         asked: &[String],
         all: &BTreeSet<&String>,
-        (choice, tags): (Option<Unclear>, &BTreeSet<u64>),
+        options: (Option<Unclear>, Past),
     ) -> anyhow::Result<Self> {
-        let Found { mut live, drafts, mut tagged, overtaken } =
-            search(client, asked, (choice, tags), "nothing was erased")?;
-        let name = |client: Client| client.draft().unwrap_or_default().to_owned();
-        let mut drafts = Vec::from_iter(drafts.into_iter().map(|(client, found)| (name(client), found)));
-        let mut places = Vec::from_iter(drafts.iter_mut().map(|it| &mut it.1).chain([&mut live]));
+        let Found { mut live, mut drafts, mut tagged, overtaken, spared, is_in_kept } =
+            search(client, asked, options, "nothing was erased")?;
         // The people of other waves go anyway.
-        let every_place = places.iter_mut().map(|it| &mut **it).chain(&mut tagged);
-        every_place.for_each(|found| found.unclear.retain(|quad| !all.contains(&quad[0])));
-        let mut records = BTreeSet::new();
-        if choice.is_some() || places.iter().map(|it| &**it).chain(&tagged).all(|it| it.unclear.is_empty()) {
-            records = take_unclear(places, choice);
-            records.extend(tagged.iter_mut().flat_map(|found| take_unclear(vec![found], choice)));
+        for found in drafts.iter_mut().map(|it| &mut it.1).chain(&mut tagged).chain([&mut live]) {
+            found.unclear.retain(|quad| !all.contains(&quad[0]));
+            found.doubted.retain(|node| !all.contains(node));
+            found.leads.clear();
         }
-        Ok(Self {
-            asked: asked.to_vec(),
-            live,
-            drafts,
-            tagged,
-            overtaken,
-            records: records.into_iter().collect(),
-        })
+        Ok(Self { asked: asked.to_vec(), live, drafts, tagged, overtaken, spared, is_in_kept })
     }
 
     fn every_place(&self) -> impl Iterator<Item = &Mentions> {
         self.drafts.iter().map(|it| &it.1).chain(&self.tagged).chain([&self.live])
     }
 
-    /// The records, and the labels of the blank nodes that go, each after the term that it belongs to. With those blocked, no edit can
-    /// add to what has been found.
-    pub fn to_block(&self) -> Vec<[&String; 2]> {
-        let (mut neighbours, mut labels) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        let is_blank = |term: &String| term.starts_with("_:");
-        for quad in self.places().flat_map(|(_, found)| &found.quads) {
-            // A node that stays may lose its link to the person.
-            let datatype = quad[2].rsplit_once("^^").map(|it| it.1);
-            let mut named = quad[1..].iter().map(String::as_str).chain(datatype);
-            let is_link =
-                named.any(|term| self.live.terms.binary_search_by_key(&term, |it| it.as_str()).is_ok());
-            labels.extend(Some(&quad[0]).filter(|it| is_blank(it) && !is_link));
-            for [from, to] in [[0, 2], [2, 0]].into_iter().filter(|[_, to]| is_blank(&quad[*to])) {
-                neighbours.entry(&quad[from]).or_default().push(&quad[to]);
-            }
+    /// Puts their records into the filter, from which a repeated erasure has them even if their links have gone.
+    pub fn block_records(&self, client: &Client, choice: Option<Unclear>) -> anyhow::Result<()> {
+        let shared = self.live.shared.iter().filter(|_| choice == Some(Unclear::Erase));
+        let shared = shared.flat_map(|it| entries_of(it).into_iter().map(|term| [it.owner.clone(), term]));
+        for (mut records, is_settled) in [(self.live.owned.clone(), false), (shared.collect(), true)] {
+            records.retain(fits_a_request);
+            change_block(client, "block", (choice, is_settled), &records)?;
         }
-        let mut all = Vec::from_iter(self.records.iter().map(|it| it.each_ref()));
-        let named = self.live.terms.iter().filter(|it| !is_blank(it)).map(|it| [it; 2]);
-        let mut next = Vec::from_iter(named.chain(all.iter().copied()));
-        while let Some([owner, node]) = next.pop() {
-            all.extend(labels.take(node).map(|label| [owner, label]));
-            next.extend(neighbours.remove(node).into_iter().flatten().map(|it| [owner, it]));
-        }
-        all.extend(labels.into_iter().map(|label| [&self.asked[0], label]));
-        all
+        Ok(())
     }
 
     pub fn finds_any(&self) -> bool {
@@ -195,32 +166,35 @@ impl Wave {
         if version == self.live.version && client.drafts()?.is_empty() {
             return Ok(false);
         }
-        let now = Self::find(client, &self.asked, &all.iter().collect(), (choice, &BTreeSet::new()))?;
+        let now =
+            Self::find(client, &self.asked, &all.iter().collect(), (choice, Past::Spared(&self.spared)))?;
         let has_more = |(draft, found): (Option<&str>, &Mentions)| {
             let shown = self.places().find(|it| it.0 == draft).map_or(&[][..], |it| &it.1.quads);
             found.quads.iter().any(|quad| shown.binary_search(quad).is_err())
         };
-        Ok(now.places().any(has_more) || now.every_place().any(|it| !it.unclear.is_empty()))
+        Ok(now.places().any(has_more)
+            || (choice.is_none() && now.every_place().any(|it| unclear_in(it).next().is_some())))
     }
 
-    pub fn redact(&self, client: &Client) -> anyhow::Result<()> {
-        self.redactions().try_for_each(|found| redact(client, found))
+    /// Gives the versions that a purge may keep from now on. One that has lost its tag meanwhile is not among them.
+    pub fn redact(&self, client: &Client) -> anyhow::Result<BTreeSet<u64>> {
+        let mut done = BTreeSet::new();
+        for found in &self.tagged {
+            match (!found.quads.is_empty() || found.needs_rebuild).then(|| redact(client, found)) {
+                Some(Err(error)) if status(&error) == Some(404) => {}
+                outcome => done.extend(outcome.transpose().map(|_| Some(found.version))?),
+            }
+        }
+        Ok(done)
     }
 
     pub fn delete(&self, client: &Client) -> anyhow::Result<()> {
-        self.places().try_for_each(|(draft, found)| match draft {
+        // Even an empty erasure keeps the versions before it from getting a tag.
+        let live = (self.is_in_kept && self.live.quads.is_empty()).then_some((None, &self.live));
+        self.places().chain(live).try_for_each(|(draft, found)| match draft {
             Some(name) => save_erasure(&client.in_draft(name)?, &patch_of(found)),
             None => save_erasure(client, &patch_of(found)),
         })
-    }
-}
-
-fn listed(terms: &[String]) -> String {
-    match terms.split_at_checked(TERMS_LISTED_MAX) {
-        Some((first, others @ [_, ..])) => {
-            format!("{} and {} others", first.join(", "), count(others.len() as u64))
-        }
-        _ => terms.join(", "),
     }
 }
 
@@ -242,10 +216,10 @@ fn refuse_unclear<'a>(
     places: impl Iterator<Item = &'a Mentions>,
     choice: Option<Unclear>,
 ) -> anyhow::Result<()> {
-    let unclear = BTreeSet::from_iter(places.flat_map(|found| &found.unclear));
+    let unclear = BTreeSet::from_iter(places.flat_map(unclear_in));
     if choice.is_none() && !unclear.is_empty() {
         // They are no part of the patch.
-        unclear.iter().for_each(|quad| eprintln!("{} .", quad.join(" ")));
+        unclear.iter().for_each(|line| eprintln!("{line}"));
         return Err(bad_input(
             "nothing was erased, as the nodes above are linked with these terms. They may be the person's records, or may be about others. \
              Say --unclear keep or --unclear erase. To erase only some, first give their paths to `tessera admin owns`, and keep the rest",
@@ -254,24 +228,13 @@ fn refuse_unclear<'a>(
     Ok(())
 }
 
-/// Adds the triples of the unclear nodes to those that go. Gives the IRI of each record that goes, after the term that it belongs to.
-fn take_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> BTreeSet<[String; 2]> {
-    let unclear = BTreeSet::from_iter(places.iter().flat_map(|found| &found.unclear));
-    let records = records_in(&Vec::from_iter(places.iter().map(|it| &**it)), choice);
-    // A draft may link to a record that is live. The live graphs come last.
-    let of_records = places.iter().flat_map(|found| {
-        let named = BTreeSet::from_iter(found.owned.iter().map(|[_, record]| record));
-        let quads = if named.is_empty() { &[] } else { &found.quads[..] };
-        quads.iter().filter(move |quad| named.contains(&quad[0]) || quad[0].starts_with("_:"))
-    });
-    let mut everywhere = Vec::from_iter(unclear.into_iter().chain(of_records).cloned());
-    for found in places.into_iter().rev() {
-        found.quads.append(&mut everywhere);
-        found.quads.append(&mut found.unclear);
-        found.quads.sort();
-        found.quads.dedup();
-    }
-    records
+/// A line for each triple of an unclear node, and for each such node that is the subject of none.
+fn unclear_in(found: &Mentions) -> impl Iterator<Item = String> {
+    let of = |quads: &[Vec<String>], node: &String| quads.binary_search_by(|quad| quad[0].cmp(node)).is_ok();
+    let shared = found.shared.iter().map(|it| &it.term).filter(move |it| of(&found.quads, it));
+    let bare = found.doubted.iter().filter(move |it| !of(&found.unclear, it)).cloned();
+    let quads = found.unclear.iter().map(|quad| format!("{} .", quad.join(" ")));
+    quads.chain(bare).chain(shared.map(|it| format!("{it}, which somebody else's path leads to as well")))
 }
 
 /// Says whether nothing stays that may be the person's.

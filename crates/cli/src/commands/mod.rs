@@ -14,6 +14,8 @@ mod demo;
 mod draft;
 mod erase;
 mod erase_filter;
+mod erase_places;
+mod erase_requests;
 mod erase_search;
 mod erase_waves;
 mod expect;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use tessera_testkit::cluster::Cluster;
 
 use super::TESSERA;
-use super::erase::{assert_ends, erase};
+use super::erase::{assert_ends, erase, save};
 use super::erase_releases::{asserted, release};
 use super::erase_unsettled::assert_unsettled;
 use super::purge::files_with;
@@ -268,8 +268,13 @@ fn nobody_is_called_erased_while_a_correction_has_outlived_its_record() {
     edit("own", "INSERT { <x:new> <x:says> 'kept' . [] <x:about> <x:new> } WHERE {}");
     assert!(!cluster.tessera(&["corrections", "--orphaned"]).contains("canary"));
     release(&cluster, "2?graph=x:lab", &format!("{ann} :ben :address [ :street 'other' ] ."));
+    assert_ends(&cluster, &["<x:ben>"], 2, "only an earlier version links");
+    for id in ["empty", "empty-too"] {
+        save(&cluster, id, "");
+        cluster.tessera(&["run"]);
+    }
 
-    // The second time, a purge has taken what the corrections deleted.
+    // No kept version has the links any more. The second time, a purge has taken what the corrections deleted.
     for _ in 0..2 {
         let output = erase(&cluster, &["--grace", "0s", "<x:ben>"]).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);

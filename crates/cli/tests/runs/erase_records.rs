@@ -107,7 +107,10 @@ fn it_does_not_say_erased_while_a_record_names_a_graph_or_a_release_has_cut_one_
     let cluster = with_patients();
     save(&cluster, "link", "<x:visit> <x:patient> <x:ada> .");
     save(&cluster, "results?graph=x:visit", "<x:pulse> <x:is> 70 .");
-    assert_ends(&cluster, &ADA, 0, "purged:");
+    for _ in 0..2 {
+        assert_ends(&cluster, &ADA, 0, "purged:");
+    }
+    cluster.tessera(&["update", "DROP GRAPH <x:visit>"]);
 
     cluster.tessera(&["admin", "block", "<x:ben>"]);
     save(&cluster, "third", "<x:cem> <x:age> 1 .");

@@ -45,13 +45,7 @@ fn a_release_loses_what_the_erasure_took() {
             let text = format!("{text} {}", ":night :is :again . ".repeat(1 + options.len()));
             // The second is a retry.
             for said in [(); 2].map(|()| release(&cluster, &id, &text)) {
-                // Ben had only his link, so the erasure had nothing of his to take, and the first release shows him.
-                let new = if choice == "erase" && options.is_empty() {
-                    format!(". 1 {NEW}")
-                } else {
-                    String::new()
-                };
-                assert_eq!(said, format!("{filtered} triples about erased or blocked terms{new}"));
+                assert_eq!(said, format!("{filtered} triples about erased or blocked terms"));
             }
             let mut found = asserted(&cluster, options);
             found.retain(|line| !line.contains("<x:again>"));

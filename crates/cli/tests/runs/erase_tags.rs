@@ -277,7 +277,7 @@ fn a_link_that_only_a_tag_has_takes_nobody_who_is_live() {
     cluster.tessera(&["run"]);
     cluster.tessera(&["tag", "paper"]);
     release(&cluster, "right?graph=x:g", &format!("{SCHEMA} {people}"));
-    assert_ends(&cluster, &["--grace", "0s", "<x:ann>"], 2, "only a tagged version links");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ann>"], 2, "only an earlier version links");
     assert_ends(&cluster, &["--grace", "0s", "--unclear", "keep", "<x:ann>"], 0, "erased:");
     assert!(cluster.tessera(&["export"]).contains("bens"));
     for command in ["export", "verify"] {

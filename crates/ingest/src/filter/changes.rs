@@ -105,11 +105,11 @@ impl Filter {
         all.filter_map(|it| it.setting()).collect()
     }
 
-    /// The lists that releases have added for any of these `owners`, each after its owner, and without its scope, which comes last.
-    pub(crate) fn later_lists(&self, owners: &[String]) -> Vec<(String, Arc<Setting>, Scope)> {
+    /// The lists of records of any of these `owners`, each after its owner, and without its scope, which comes last.
+    pub(crate) fn lists_of(&self, owners: &[String]) -> Vec<(String, Arc<Setting>, Scope)> {
         let mut owners = Hashed(owners, BTreeMap::new());
         let lists = self.lists.iter().filter_map(|setting| {
-            let (scope, list) = (Scope::of(setting)?, List::of(setting)?);
+            let (scope, list) = (Scope::of(setting).unwrap_or_default(), List::of(setting)?);
             let owner = (*owners.under(list.key).get(&list.owner()?)?).clone();
             let (name, value) = List { scope: None, ..list }.added()?;
             Some((owner, Setting { name, value, ..Setting::clone(setting) }.into(), scope))

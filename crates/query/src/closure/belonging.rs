@@ -1,4 +1,4 @@
-//! What may belong to a person who is to be erased, although it does not name them.
+//! The keys of a person who is to be erased, and what stays near that person's records, of which an erasure warns.
 
 use std::collections::BTreeSet;
 
@@ -6,8 +6,10 @@ use tessera_rdf::Kind;
 use tessera_rdf::erasure::{CLASS_SIGNS, leads_to_class};
 use tessera_store::Id;
 
-use super::mentions::at;
+use super::mentions::{GraphTriple, Mentioned, at};
+use super::pages::FETCH_ROWS;
 use crate::error::Result;
+use crate::request::quads::GraphFilter;
 use crate::{Closure, View};
 
 /// The kinds of property that identify a node, with that node's place.
@@ -17,22 +19,58 @@ const KEY_KINDS: [(&str, usize); 2] = [
 ];
 const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
+/// So many further links are shown.
+const LINKS_MAX: usize = 20;
+
 impl Closure {
+    /// Some of the triples by which other nodes link to the `records` of some `persons`, of those in graphs that the records name, and of
+    /// those of IRIs that only the records link to. None is among the `listed`.
+    pub(super) fn further_links(
+        &self,
+        persons: &BTreeSet<Id>,
+        records: &BTreeSet<Id>,
+        listed: &BTreeSet<GraphTriple>,
+    ) -> Result<Mentioned> {
+        let (is_other, mut links) = (|it: &GraphTriple| !listed.contains(it), BTreeSet::new());
+        let graphs = GraphFilter::among(records.iter().copied().filter(|it| it.kind() == Kind::Iri));
+        let patterns = Vec::from_iter(records.iter().map(|&node| at(2, node)));
+        let mut note = |matches: Vec<(usize, [Id; 3], Id)>| {
+            let quads = matches.into_iter().map(|(_, triple, graph)| (triple, graph));
+            links.extend(quads.filter(is_other).take(LINKS_MAX - links.len()));
+            Ok(())
+        };
+        self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut note)?;
+        self.quads(&[[None; 3]], &graphs, None, FETCH_ROWS, &mut note)?;
+        let of_records = listed.iter().map(|it| it.0).filter(|it| records.contains(&it[0]));
+        let ends = self.unshared_ends(of_records.collect(), &(persons | records))?;
+        let of_ends = self.held(ends.into_iter().take(LINKS_MAX).map(|node| at(0, node)).collect())?;
+        links.extend(of_ends.into_iter().filter(is_other).take(LINKS_MAX - links.len()));
+        Ok(Mentioned(links))
+    }
+
+    /// Each of some `ends` before each of its names.
+    fn ends_with_aliases(&self, ends: BTreeSet<Id>) -> Result<BTreeSet<[Id; 2]>> {
+        let texts = self.names(View::Asserted, ends.iter().copied().collect())?;
+        let mut all = BTreeSet::from_iter(ends.iter().map(|&it| [it; 2]));
+        for clique in self.cliques_of(&Vec::from_iter(ends.iter().map(|&it| texts.one(it))))? {
+            if clique.len() > 1 {
+                let names = self.ids_of(clique.iter().filter(|it| !it.starts_with('"')))?;
+                all.extend(names.intersection(&ends).flat_map(|&end| names.iter().map(move |&it| [end, it])));
+            }
+        }
+        Ok(all)
+    }
+
     /// The IRIs that some asserted `links` lead to, that have triples, and that only the nodes `inside` link to in that way.
     /// So a hospital is not among them once it has another patient, but a tube is, even if a freezer holds it. A class never is.
-    pub(super) fn unshared_ends(
-        &self,
-        mut links: Vec<[Id; 3]>,
-        inside: &BTreeSet<Id>,
-    ) -> Result<BTreeSet<Id>> {
+    fn unshared_ends(&self, mut links: Vec<[Id; 3]>, inside: &BTreeSet<Id>) -> Result<BTreeSet<Id>> {
         links.retain(|it| it[2].kind() == Kind::Iri && !inside.contains(&it[2]));
         let predicates = self.names(View::Asserted, links.iter().map(|it| it[1]).collect())?;
         let classes = BTreeSet::from_iter(
             links.iter().filter(|it| leads_to_class(predicates.one(it[1]))).map(|it| it[2]),
         );
-        let ends = links.iter().filter(|it| !classes.contains(&it[2])).map(|it| [it[2]; 2]);
-        // Each end, with each of its names.
-        let names = self.with_same_ends(ends.collect())?;
+        let ends = links.iter().filter(|it| !classes.contains(&it[2])).map(|it| it[2]);
+        let names = self.ends_with_aliases(ends.collect())?;
         let names_of =
             |end: Id| names.range([end, Id::MIN]..).take_while(move |it| it[0] == end).map(|it| it[1]);
         let has_any = |predicate, object| {

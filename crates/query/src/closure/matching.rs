@@ -10,8 +10,8 @@ use crate::error::Result;
 use crate::{Closure, View};
 
 impl Closure {
-    /// Those that match any of some `patterns`, each in all its graphs.
-    pub fn rows_matching(&self, patterns: &[RowPattern]) -> Result<Chunk> {
+    /// Those that match any of some `patterns`.
+    pub(super) fn triples_matching(&self, patterns: &[RowPattern]) -> Result<BTreeSet<[Id; 3]>> {
         let terms =
             BTreeSet::from_iter(patterns.iter().flat_map(|it| it.0.iter().flatten().map(Vec::as_slice)));
         let terms = Vec::from_iter(terms);
@@ -27,6 +27,12 @@ impl Closure {
         for (limit, patterns) in by_limit {
             triples.extend(self.triples(View::Asserted, &patterns, limit)?.into_iter().flatten());
         }
+        Ok(triples)
+    }
+
+    /// The same, each in all its graphs.
+    pub fn rows_matching(&self, patterns: &[RowPattern]) -> Result<Chunk> {
+        let triples = self.triples_matching(patterns)?;
         let mut quads = Vec::from_iter(self.held(triples.into_iter().map(|it| it.map(Some)).collect())?);
         quads.sort_by_key(|it| it.1);
         let named = |graph: Id| (graph != Id::UNNAMED_GRAPH).then_some(graph);

@@ -26,6 +26,7 @@ mod successors;
 mod supplied;
 pub(crate) mod totals;
 mod triples;
+pub(crate) mod whose;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -236,7 +236,7 @@ fn what_is_to_be_erased_comes_in_small_portions_however_much_its_node_holds() {
     let donor = format!("<x:{}>", "7".repeat(100 << 10));
     let visits = String::from_iter((0..400).map(|visit| format!(":visit {visit} ;")));
     let closure = Metered::build(&[chunk(&format!("{donor} {visits} ."))], 2, 256).reader();
-    let (found, mut triples) = (closure.mentions(&[donor], [], &tessera_query::Known::default()).unwrap(), 0);
+    let (found, mut triples) = (closure.naming(&[donor]).unwrap(), 0);
     let take = |portion: BTreeSet<Vec<String>>| {
         let bytes: usize = portion.iter().flatten().map(String::len).sum();
         assert!(bytes < 17 << 20, "{bytes} bytes");

@@ -1,43 +1,36 @@
 //! What the filter needs, beside a person's names, to keep that person's records and blank nodes out of later writes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use tessera_api::{Lead, LeadKind};
 use tessera_node::Error;
-use tessera_query::{Closure, Mentioned};
-use tessera_rdf::erasure::{Key, waypoint_iri};
+use tessera_query::{Closure, Error as QueryError, Whose, entries_of};
+use tessera_rdf::erasure::Key;
 
-use super::mentions::texts_of;
+/// By these, another version or a later write is found to have one of the `terms` under another IRI.
+pub(super) fn key_leads(closure: &Closure, terms: &[String]) -> Result<BTreeSet<Lead>, QueryError> {
+    let iris = Vec::from_iter(terms.iter().filter(|it| it.starts_with('<')).map(String::as_bytes));
+    let lead = |[owner, predicate, term]: [String; 3]| Lead { term, kind: LeadKind::Key(predicate), owner };
+    Ok(closure.keyed_rows(&iris)?.into_iter().map(lead).collect())
+}
 
-/// The records, waypoints and keys of what was `found` about some `terms`, each after its owner, and the blank nodes that have no key.
-/// A path that began at a waypoint belongs to that one's entry in `owners`. `find_keys` asks one of the `closures`, which are named by their datasets.
+/// The records, waypoints, aliases and keys of what was `found` about some `terms`, each after its owner, and the blank nodes that have no key.
+/// `find_keys` asks one of the `closures`, which are named by their datasets.
 pub(super) fn entries(
     closure: &Closure,
-    (terms, found): (&[String], &Mentioned),
-    owners: &BTreeMap<String, String>,
+    (terms, found): (&[String], &Whose),
     (closures, find_keys): (
         &[Option<String>],
         impl Fn(Option<String>, Vec<(String, bool)>) -> Result<Vec<BTreeSet<Key>>, Error>,
     ),
 ) -> Result<(Vec<[String; 2]>, Vec<String>), Error> {
-    let pairs = |found: &Mentioned| {
-        let pair = |it: Vec<String>| [owners.get(&it[0]).unwrap_or(&it[0]).clone(), it[2].clone()];
-        Ok::<_, Error>(Vec::from_iter(texts_of(closure, found)?.into_iter().map(pair)))
-    };
-    let mut all = BTreeSet::from_iter(pairs(&found.records())?);
-    for (steps, waypoints) in found.waypoints() {
-        for [owner, node] in pairs(&waypoints)? {
-            all.extend([node.as_bytes(), b""].map(|it| [owner.clone(), waypoint_iri(steps, it)]));
-        }
+    let (leads, mut all) = (&found.leads | &found.below, BTreeSet::new());
+    // The label of a record is blocked too, so that no edit can add to what has been found.
+    for lead in leads.iter().filter(|it| it.kind == LeadKind::Record || !it.term.starts_with("_:")) {
+        all.extend(entries_of(lead).into_iter().map(|it| [lead.owner.clone(), it]));
     }
-    // By these a later write is found to have the person under another IRI.
-    let iris = Vec::from_iter(terms.iter().filter(|it| it.starts_with('<')).map(String::as_bytes));
-    for [person, predicate, value] in closure.keyed_rows(&iris)? {
-        let key = Key::EMPTY.with(0, predicate.as_bytes(), value.as_bytes());
-        all.extend(
-            [Key::sign_of(predicate.as_bytes()), key, key.end(true)].map(|it| [person.clone(), it.iri()]),
-        );
-    }
-    let mut blank = Vec::from_iter(pairs(&closure.blank_aliases(found)?)?.into_iter().map(|it| (it, false)));
+    let blank = closure.blank_aliases(&leads)?.into_iter();
+    let mut blank = Vec::from_iter(blank.map(|it| ([it.owner.clone(), it.term.clone()], false)));
     for label in terms.iter().filter(|it| it.starts_with("_:")) {
         let aliases = closure.with_aliases(&[label.as_bytes()])?;
         let owner = aliases.iter().chain(terms).find(|it| it.starts_with('<')).unwrap_or(label);

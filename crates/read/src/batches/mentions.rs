@@ -2,85 +2,48 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
-use std::iter;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serializer;
 use serde::ser::SerializeSeq;
-use serde::{Deserialize, Serialize, Serializer};
-use tessera_api::{BatchKind, GraphPatterns, ListedBatch, Mentions};
-use tessera_catalog::{Batch, Catalog, Chunk as Stored, Dataset};
-use tessera_node::files::FileError;
+use tessera_api::{BatchKind, GraphPatterns, LeadKind, ListedBatch, Mentions};
+use tessera_catalog::{Batch, Catalog, Dataset};
 use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
-use tessera_peer::Call;
-use tessera_query::{Closure, Error as QueryError, Influence, Known, Mentioned};
-use tessera_rdf::{Chunk, Terms, UNNAMED_GRAPH};
+use tessera_query::{Closure, Error as QueryError, Influence, Known, Mentioned, Whose};
+use tessera_rdf::{Band, Terms, UNNAMED_GRAPH};
 use tessera_rules::{RuleFile, RuleSet};
+use tessera_writes::belonging::Answer;
 use tokio::runtime::Handle;
 
-use super::chunks::with_chunk;
-use super::entries::entries;
-use super::origins::{Batches, TIME_MAX, all_batches, finder};
+use super::entries::{entries, key_leads};
+use super::in_chunks::{in_any_batch, literals};
+use super::origins::{Batches, all_batches};
 use super::records::{records_spelling, records_with};
 use super::spellings::{Places, Spellings};
-use crate::admission::Weight;
 use crate::queries::Queries;
-use crate::scatter::scatter;
 use crate::stream::{Output, output};
-use crate::versions::{VersionReader, Versions, Wanted};
+use crate::versions::{VersionReader, Wanted};
 
-/// A portion of the literals of a datatype ends when it has this much.
-const PORTION_BYTES_MAX: usize = 4 << 20;
-/// What it takes to look up a literal, beside its text.
-const BYTES_PER_LITERAL: usize = 128;
 const ANY_URI: &str = "<http://www.w3.org/2001/XMLSchema#anyURI>";
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct FindTerms {
-    terms: Arc<BTreeSet<String>>,
-    /// Those of them that are also looked for inside other terms.
-    inside: Arc<BTreeSet<String>>,
-    chunks: Vec<Stored>,
-}
-
-impl Call for FindTerms {
-    const NAME: &'static str = "read.find_terms";
-    /// For each chunk, those of the terms that it has, those that are the datatype of one of its literals, and with the last, the other terms that spell one out.
-    type Reply = Result<Vec<([BTreeSet<String>; 2], Places)>, FileError>;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct ListLiterals {
-    chunk: Stored,
-    datatypes: BTreeSet<String>,
-    /// A position among the chunk's terms. It is the same in all copies.
-    from: usize,
-}
-
-impl Call for ListLiterals {
-    const NAME: &'static str = "read.list_literals";
-    /// One portion, and where the next begins if there is one.
-    type Reply = Result<(Terms, Option<usize>), FileError>;
-}
 
 /// What [`Batches::mentions`] looks for, in canonical text.
 #[derive(Default)]
 pub struct Sought {
     /// A person's names.
-    pub terms: Vec<String>,
-    /// What the closure may not show to be that person's.
+    pub terms: BTreeSet<String>,
+    /// What the closure may not show to be that person's. Its owners are among the terms.
     pub known: Known,
-    /// The person, for each waypoint among that.
-    pub owners: BTreeMap<String, String>,
-    /// The records among that which only releases have shown, each after the person.
-    pub learnt: Vec<[String; 2]>,
+    /// What becomes of the unclear nodes. Without it, they are listed.
+    pub answer: Option<Answer>,
     /// Those of the terms that an erasure has found before, and that are not called unknown.
     pub erased: BTreeSet<String>,
     /// Whether releases have been losing the links to any of the terms.
     pub is_any_blocked: bool,
-    /// A tagged version, if it is to be sought in what a purge would keep of that.
-    pub tagged: Option<u64>,
+    /// The version in which it is sought, if that is not the latest. Of a tagged one, it is what a purge would keep.
+    pub earlier: Option<u64>,
+    /// Whether that version is to outlive the purge. Otherwise it only shows what is whose, and no batch is read for it.
+    pub is_tagged: bool,
 }
 
 impl Batches {
@@ -89,26 +52,23 @@ impl Batches {
     pub async fn mentions(
         &self,
         queries: Arc<Queries>,
-        Sought { terms: asked, known: belonging, owners, learnt, erased, is_any_blocked, tagged }: Sought,
+        Sought { terms: asked, known: belonging, answer, erased, is_any_blocked, earlier, is_tagged }: Sought,
         draft: Option<String>,
-        lists_unclear: bool,
     ) -> Result<Output, Error> {
         let (node, permit) = (&self.versions.node, self.versions.admission.export().await?);
-        let mut absent = BTreeSet::from_iter(asked);
-        let (known, closures) = match tagged {
+        let mut absent = asked;
+        let (known, closures) = match earlier {
             Some(_) => (BTreeSet::new(), vec![None]),
             None => self.with_aliases(&absent, &draft).await?,
         };
         let catalog = node.catalog().await?;
-        let (of_tag, has_batches) = (
-            tagged.map(|it| catalog.closure_for_tag(it)),
-            tagged.is_none_or(|it| catalog.outlived(it).is_none()),
-        );
+        let of_tag = earlier.map(|it| catalog.closure_for_tag(it));
+        let has_batches = earlier.is_none_or(|it| is_tagged && catalog.outlived(it).is_none());
+        let needs_rebuild = of_tag.is_some_and(|it| catalog.needs_rebuild(it));
         drop(catalog);
 
         // No version can list the literals of a datatype, so those come from the chunks.
-        let wanted = &absent | &known;
-        let (mut pages, wanted) = (node.pages(node.consensus.local(), 0), Arc::new(wanted));
+        let (mut pages, wanted) = (node.pages(node.consensus.local(), 0), Arc::new(&absent | &known));
         let of_drafts =
             Vec::from_iter(pages.catalog.draft_batches().map(|(id, it)| (id.clone(), it.clone())));
         let (asked, inside) = (absent.clone(), Arc::new(&absent - &known));
@@ -143,29 +103,20 @@ impl Batches {
         output(reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, closure) = (permit, reader.bounded());
             let literals = literals(&node, &reader, lists);
-            let (found, [unclear, links], terms) = in_background(|| {
-                let terms = Vec::from_iter(&aliases_in(&closure, &wanted)? | &known);
-                let mut found = closure.mentions(&terms, literals, &belonging)?;
-                if !lists_unclear {
-                    found.keep_unclear();
-                }
-                let unclear = closure.unclear(&found)?;
-                Ok::<_, QueryError>((found, unclear, terms))
-            })?;
+            let (found, terms) =
+                in_background(|| whose(&closure, [&asked, &known], literals, (&belonging, answer)))?;
             terms.iter().for_each(|term| _ = absent.remove(term));
 
             let mut senders = BTreeSet::new();
-            for (opening, list) in [(r#"{"quads":"#, &found), (r#","unclear":"#, &unclear)] {
+            for (opening, list) in [(r#"{"quads":"#, &found.going), (r#","unclear":"#, &found.unclear)] {
                 out.write_all(opening.as_bytes()).map_err(Error::unavailable)?;
-                senders.extend(write_quads((&node, &reader), list, tagged.is_none(), out)?);
+                senders.extend(write_quads((&node, &reader), list, earlier.is_none(), out)?);
             }
-            let further_links = texts_of(&closure, &links)?;
+            let further_links = texts_of(&closure, &found.further_links)?;
             let find_keys = |dataset, nodes| {
                 Handle::current().block_on(async { queries.keys(open(dataset).await?, nodes).await })
             };
-            let (mut owned, without_key) =
-                entries(&closure, (&terms, &found), &owners, (&closures, find_keys))?;
-            owned.extend(learnt);
+            let (owned, without_key) = entries(&closure, (&terms, &found), (&closures, find_keys))?;
             let catalog = node.consensus.local().with_draft(draft.as_deref());
             let (batches, drafted_graphs) = list_senders(&node, &catalog, draft.as_ref(), &senders)?;
 
@@ -175,6 +126,7 @@ impl Batches {
             absent.retain(|term| in_batches.contains(term) || !erased.contains(term));
             let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
             let (quads, unclear, cluster) = (Vec::new(), Vec::new(), catalog.cluster);
+            let [earlier, corrected] = earlier_versions(&node.consensus.local(), version);
             let rest = Mentions {
                 version,
                 terms,
@@ -182,6 +134,12 @@ impl Batches {
                 unclear,
                 further_links,
                 owned,
+                leads: found.leads.into_iter().collect(),
+                shared: found.shared.into_iter().collect(),
+                doubted: found.doubted.into_iter().collect(),
+                earlier,
+                corrected,
+                needs_rebuild,
                 undecided,
                 without_key,
                 drafted_graphs,
@@ -237,6 +195,33 @@ impl Batches {
     }
 }
 
+/// What is theirs, and those of their names that the closure has. They were `asked` for, and other closures have given some `aliases`.
+fn whose(
+    closure: &Closure,
+    [asked, aliases]: [&BTreeSet<String>; 2],
+    literals: impl Iterator<Item = Result<Terms, QueryError>>,
+    (known, answer): (&Known, Option<Answer>),
+) -> Result<(Whose, Vec<String>), QueryError> {
+    let mut terms = &(&aliases_in(closure, &(asked | aliases))? | aliases) - &known.spared;
+    let mut found = closure.whose(&(&terms | asked), literals, (known, answer))?;
+    let new = found.leads.iter().filter(|it| it.kind == LeadKind::Alias && !asked.contains(&it.term));
+    terms.extend(new.map(|it| it.term.clone()));
+    let terms = Vec::from_iter(terms);
+    found.leads.append(&mut closure.alias_leads(asked, &terms)?);
+    found.leads.extend(key_leads(closure, &terms)?.into_iter().filter(|it| !known.spared.contains(&it.term)));
+    Ok((found, terms))
+}
+
+/// Those before a `version` that can be read, and then those of them whose next version has brought only edits.
+fn earlier_versions(catalog: &Catalog, version: u64) -> [Vec<u64>; 2] {
+    let all = catalog.kept_versions(..).chain(catalog.settings.tags().values().copied());
+    let all = BTreeSet::from_iter(all.filter(|it| (1..version).contains(it)));
+    let is_edit = |id: &String| catalog.batch(id).is_ok_and(|it| it.band(id) == Band::Edit);
+    let next = |number: &u64| catalog.version(number + 1).filter(|it| it.withdrawn.is_empty());
+    let corrected = all.iter().filter(|it| next(it).is_some_and(|it| it.batches.iter().all(is_edit)));
+    [all.iter().copied().collect(), corrected.copied().collect()]
+}
+
 /// The latest releases, live or in drafts, in which nodes have lost only their links to a blocked term.
 async fn with_unclear_nodes(node: &Arc<Node>) -> Result<Vec<String>, Error> {
     let catalog = node.consensus.local();
@@ -271,7 +256,7 @@ fn may_give_aliases(
     let is_its_own = |quad: &Vec<String>| {
         dataset.definition.graphs.covers(quad.get(3).map_or(UNNAMED_GRAPH, |it| it.trim_matches(['<', '>'])))
     };
-    all.for_each_mentioned(&all.mentions(terms, [], &Known::default())?, |quads| {
+    all.for_each_mentioned(&all.naming(terms)?, |quads| {
         has_any |= quads.iter().any(is_its_own);
         Ok(())
     })?;
@@ -289,7 +274,7 @@ fn aliases_in(closure: &Closure, terms: &BTreeSet<String>) -> Result<BTreeSet<St
     Ok(find(spelt.iter().collect())?.into_iter().chain(aliases).collect())
 }
 
-pub(super) fn texts_of(closure: &Closure, found: &Mentioned) -> Result<Vec<Vec<String>>, QueryError> {
+fn texts_of(closure: &Closure, found: &Mentioned) -> Result<Vec<Vec<String>>, QueryError> {
     let mut all = Vec::new();
     closure.for_each_mentioned(found, |quads| {
         all.extend(quads);
@@ -334,121 +319,6 @@ fn write_quads(
     })?;
     list.end().map_err(io::Error::from)?;
     Ok(senders)
-}
-
-/// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting, and where to ask for the literals of which they are the datatype.
-/// The longer terms that have one of `inside` are added to `places`.
-async fn in_any_batch(
-    node: &Node,
-    catalog: &Catalog,
-    batches: &[(String, Arc<Batch>)],
-    [terms, inside]: [&Arc<BTreeSet<String>>; 2],
-    places: &mut Places,
-) -> Result<(BTreeSet<String>, Vec<ListLiterals>), Error> {
-    let mut files = Vec::new();
-    for (id, batch) in batches.iter().filter(|_| !terms.is_empty()) {
-        for chunk in &batch.chunks {
-            let lost = || Error::unavailable(format!("no node that is up has all of batch {id}"));
-            files.push((finder(catalog, chunk.file).ok_or_else(lost)?, *chunk));
-        }
-    }
-    let search = |holder, chunks| async move {
-        let request = FindTerms { terms: terms.clone(), inside: inside.clone(), chunks };
-        let to = node.consensus.latest_addressee(catalog, holder);
-        let call = node.network.call(&to, &request, TIME_MAX);
-        node.while_reachable(holder, call).await??
-    };
-    let found: Result<_, FileError> = scatter(files.iter().copied(), search).await;
-    let (mut all, mut lists) = (BTreeSet::new(), Vec::new());
-    for (&(_, chunk), ([terms, datatypes], longer)) in files.iter().zip(found?) {
-        places.add(longer);
-        all.extend(terms.into_iter().chain(datatypes.iter().cloned()));
-        lists.extend((!datatypes.is_empty()).then_some(ListLiterals { chunk, datatypes, from: 0 }));
-    }
-    Ok((all, lists))
-}
-
-/// All the literals of these `lists`. Each portion is fetched only when it is wanted, which blocks.
-fn literals(
-    node: &Node,
-    reader: &VersionReader,
-    mut lists: Vec<ListLiterals>,
-) -> impl Iterator<Item = Result<Terms, QueryError>> {
-    let (runtime, cancelled) = (Handle::current(), &reader.replicas.cancelled);
-    let fetch = move |request: &ListLiterals| {
-        let catalog = node.consensus.local();
-        let lost = || QueryError::Unavailable(format!("no node that is up has file {}", request.chunk.file));
-        let holder = finder(&catalog, request.chunk.file).ok_or_else(lost)?;
-        let to = node.consensus.latest_addressee(&catalog, holder);
-        let call = async { node.while_reachable(holder, node.network.call(&to, request, TIME_MAX)).await?? };
-        let reply = runtime.block_on(cancelled.run_until_cancelled(call)).ok_or(QueryError::Cancelled)?;
-        reply.map_err(|error: FileError| QueryError::Unavailable(error.to_string()))
-    };
-    iter::from_fn(move || {
-        let request = lists.pop()?;
-        Some(fetch(&request).map(|(portion, next)| {
-            lists.extend(next.map(|from| ListLiterals { from, ..request }));
-            portion
-        }))
-    })
-}
-
-pub(super) async fn find_terms(
-    versions: Arc<Versions>,
-    FindTerms { terms, inside, chunks }: FindTerms,
-) -> <FindTerms as Call>::Reply {
-    let (Versions { node, admission, .. }, terms) = (&*versions, &terms);
-    let spellings = tokio::task::spawn_blocking(move || (!inside.is_empty()).then(|| Spellings::of(&inside)));
-    let spellings = &Arc::new(spellings.await.map_err(io::Error::from)?);
-    let search = |stored| async move {
-        let _permit = admission.owner_permit(Weight::Wide).await;
-        let (wanted, spellings) = (terms.clone(), spellings.clone());
-        let within = move |chunk: Chunk| {
-            let mut longer = Places::default();
-            let [mut terms, mut datatypes] = [BTreeSet::new(), BTreeSet::new()];
-            for term in chunk.terms.iter().filter_map(|term| str::from_utf8(term).ok()) {
-                terms.extend(wanted.get(term));
-                datatypes.extend(datatype_of(term).and_then(|it| wanted.get(it)));
-                let likeness = Option::as_ref(&spellings).and_then(|it| it.in_text(term));
-                longer.note(likeness.filter(|_| !wanted.contains(term)), || term.to_owned());
-            }
-            ([terms, datatypes].map(|found| found.into_iter().cloned().collect()), longer)
-        };
-        with_chunk(node, stored, within).await
-    };
-    let (mut searches, mut all) =
-        (stream::iter(chunks).map(search).buffered(node.config.workers), Vec::new());
-    while let Some((terms, mut longer)) = searches.try_next().await? {
-        // They all go with the last chunk, so that their number does not grow with that of the chunks.
-        longer.add(all.last_mut().map(|(_, earlier)| std::mem::take(earlier)).unwrap_or_default());
-        all.push((terms, longer));
-    }
-    Ok(all)
-}
-
-pub(super) async fn list_literals(
-    versions: Arc<Versions>,
-    ListLiterals { chunk: stored, datatypes, from }: ListLiterals,
-) -> <ListLiterals as Call>::Reply {
-    let _permit = versions.admission.owner_permit(Weight::Wide).await;
-    let list = move |chunk: Chunk| {
-        let mut portion = Terms::default();
-        for (position, term) in chunk.terms.iter().enumerate().skip(from) {
-            if str::from_utf8(term).ok().and_then(datatype_of).is_some_and(|it| datatypes.contains(it)) {
-                if portion.text_bytes() + portion.len() * BYTES_PER_LITERAL >= PORTION_BYTES_MAX {
-                    return (portion, Some(position));
-                }
-                portion.push(term);
-            }
-        }
-        (portion, None)
-    };
-    with_chunk(&versions.node, stored, list).await
-}
-
-/// No IRI has a quote, so the last one ends a literal's text.
-fn datatype_of(term: &str) -> Option<&str> {
-    term.strip_prefix('"')?.rsplit_once('"')?.1.strip_prefix("^^")
 }
 
 /// The batches of some `senders` in their order, and the graphs that those of a `draft` reach. It blocks.

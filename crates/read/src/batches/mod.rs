@@ -6,6 +6,7 @@ mod content;
 mod entries;
 mod holdings;
 mod importers;
+mod in_chunks;
 mod in_head;
 mod keys;
 mod kinds;

@@ -60,9 +60,9 @@ impl Batches {
         let holder = batches.clone();
         versions.node.network.handle(move |request| find(holder.clone(), request));
         let holder = versions.clone();
-        versions.node.network.handle(move |request| super::mentions::find_terms(holder.clone(), request));
+        versions.node.network.handle(move |request| super::in_chunks::find_terms(holder.clone(), request));
         let holder = versions.clone();
-        versions.node.network.handle(move |request| super::mentions::list_literals(holder.clone(), request));
+        versions.node.network.handle(move |request| super::in_chunks::list_literals(holder.clone(), request));
         batches
     }
 

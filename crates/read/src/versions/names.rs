@@ -36,8 +36,15 @@ impl VersionName {
 async fn published_by(node: &Node, time_ms: u64) -> Result<u64, Error> {
     let catalog = node.catalog().await?;
     let date = |catalog: &Catalog, version| catalog.version(version).and_then(|record| record.published_ms);
-    let is_earlier = |version: &&u64| date(&catalog, **version).is_some_and(|published| published <= time_ms);
-    let version = catalog.runs.main().closures.keys().rfind(is_earlier).copied().unwrap_or(0);
+    let is_earlier = |catalog: &Catalog, version| date(catalog, version).is_some_and(|it| it <= time_ms);
+    let mut version =
+        catalog.runs.main().closures.keys().copied().rfind(|it| is_earlier(&catalog, *it)).unwrap_or(0);
+    // One that has outlived a purge has no closure of its own, and its record may be sealed.
+    for &tagged in catalog.settings.tags().values() {
+        if tagged > version && is_earlier(&*node.with_version(catalog.clone(), tagged).await?, tagged) {
+            version = tagged;
+        }
+    }
     // Version 0 is the empty start, and was never published.
     let found = match version {
         0 => Err(Error::NotFound("no version had been published by that time".into())),
