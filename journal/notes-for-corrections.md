@@ -38,6 +38,11 @@ A structure to which nothing links has no anchor. All its IRIs together (`a :Sam
 
 **Reasons** stay, unless the correction has a row about an erased node, or the reason has the words of an erased value or a blocked term. That errs towards erasing: a reason with the word "enrolled" goes if the erased person had that status.
 
+## What the tests found
+- The model test fails on 0.6 at its second release. Here it first failed for a structure that the source had replaced by the curator's value, and then sent in its old form again: that looked like the end of a gap. The structures that have come and gone at the anchor now count too.
+- A mask that was made *before* its row first came, and then purged, took that coming for a return. A slot now says whether the head has ever had the row.
+- I skipped the search for purged masks unless the catalog knew of a purge. A restored cluster whose records are sealed knows of none, so ended masks looked in force. The search is no longer skipped.
+
 ## What it costs
 - An update that names a source's blank nodes makes a few more look-ups, and gets 503 while those fail. Any edit's chunks are read once more if there are sources. Each node reads the earlier corrections once, at the first such update.
 - A corrected structure goes through the comparison's leader each night, as it did only after a purge or a gap.
@@ -46,6 +51,7 @@ A structure to which nothing links has no anchor. All its IRIs together (`a :Sam
 - The 90,000 rows with one text of 20 kB, which took each leader past 1.5 GiB, take 90 MiB. The night of 200 files after a purge of 120,000 masks takes 129 MiB, where it went past 1.2 GiB.
 
 ## What is left
+- After `erase --no-purge` has cut a corrected structure, the next release gives it new labels. Only a purge remembers it as the filter leaves it.
 - Purged masks still lie in the catalog, so a purge of millions of deleted triples goes past `--memory`. They belong in files, which backups, salvage and restores would all have to carry.
 - The corrections that 0.6 saved have no hooks, nor have edits of over 50,000 rows of blank nodes. They are judged by the masked row alone, as before, but without the limit.
 - An edit whose structure is in no closure yet is remembered only as that leaves the head.

@@ -32,6 +32,8 @@ So volumes, drafts, backups, the archive and salvage needed no line, a withdrawa
 - **`--again` brought an erased record back,** since it ends masks and memory alike. An erased structure now lists its erased rows itself, and outlives resets. A source that has one is compared even without a head.
 
 ## What is left
+[A later entry](notes-for-corrections.md) mends most of these.
+
 - An edit that is made after the release which drops its structure was compared is not seen by that release. The return is then a conflict, even after a purge. So is that of a structure beyond the first million edited labels.
 - If a blank node has been corrected since the last purge, the holders look at each chunk of the head, and hash the parts concerned.
 - A purged correction stays in conflict until its structure is back, even if a curator deletes the row again. Its draft needs `--force`.

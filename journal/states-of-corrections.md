@@ -50,6 +50,8 @@ A reason is free text, so no search can tell whether it names an erased person. 
 | the same, even after a purge (984c7148) | The added rows went, and the hashed masks ended. But protection and confinement judge a withdrawal by rows that the purge has erased, so it passed both. And a salvage took a purged batch that is withdrawn for a fork. An independent test found both, and it was taken out. |
 
 ## What is left
+[A later entry](notes-for-corrections.md) mends most of these.
+
 - A purged correction cannot be retired. The opposite edit undoes it, but is a correction too.
 - A purge leaves masks only as hashes, so nothing can be looked up for them. A new value beside one that the same correction adds counts as a conflict, which errs towards telling. A correction that only deletes is never in conflict again.
 - A fold notes the ages only of values that are then asserted, and for edits that then exist. So after a rebuild, a value that a withdrawal has brought back counts as new, and a later mask of a row that had left before the base is `agreed`. [A later entry](retries-and-late-edits.md#states-of-corrections-through-a-fold) settles both.
