@@ -125,6 +125,7 @@ impl Setting {
             rounds_before_joining_early: [0, 0, 2][placement as usize / 240 % 3],
             // With these, a few triples make a thin round, and also enough suspects for a first search.
             round_cost_triples: [tuning.round_cost_triples, 2, 16][placement as usize / 720 % 3],
+            work_per_suspect_max: [0, 1, usual.work_per_suspect_max][placement as usize / 2160 % 3],
             ..tuning
         };
         Self {

@@ -364,3 +364,34 @@ fn a_suspect_that_a_thin_round_leaves_undecided_is_settled() {
         assert!(!outcome.gave_way && outcome.statistics.retired == 13 + 4 + 1, "{:?}", outcome.statistics);
     }
 }
+
+/// A freezer has 5,000 boxes, and is the end of 30 paths that lose their class from the head on. Its oldest reason stays.
+#[test]
+fn a_hub_that_loses_a_reason_in_every_round_is_not_searched_in_each() {
+    const BOXES: u64 = 5000;
+    let path = |length: u32| {
+        let links = (1..length).map(|it| format!(":p{length}_{} :to :p{length}_{it} . ", it - 1));
+        format!("{} :p{length}_{} :to :freezer . ", String::from_iter(links), length - 1)
+    };
+    let mut staying =
+        ":Cold owl:onProperty :to ; owl:allValuesFrom :Cold . :freezer :to :behind . ".to_owned();
+    staying.extend((1..=30).map(path));
+    staying.extend((0..BOXES).map(|it| format!(":crate{it} :to :box{it} . :box{it} :to :freezer . ")));
+    staying.extend((0..BOXES).map(|it| format!(":crate{it} a :Cold . ")));
+    staying += ":oldest a :Cold ; :to :freezer .";
+    let heads = (1..=30).map(|it| (format!(":p{it}_0 a :Cold"), true));
+    let Outcome { gave_way, statistics, .. } = delete_among(&owl_horst(), &staying, heads);
+    assert!(!gave_way && statistics.work < 16 * BOXES, "{statistics:?}");
+}
+
+/// The freezer is spared when it loses one link, and is put off when its other reason goes too. Then it must go, with what is behind it.
+#[test]
+fn a_suspect_that_was_put_off_is_retired_in_the_end() {
+    let mut staying =
+        ":Cold owl:onProperty :to ; owl:allValuesFrom :Cold . :freezer :to :behind . ".to_owned();
+    staying.extend((0..5000).map(|it| format!(":box{it} :to :freezer . ")));
+    staying += ":a0 :to :a1 . :a1 :to :a2 . :a2 :to :freezer . :b0 :to :b1 . :b1 :to :b2 .";
+    let lost = [":a0 a :Cold", ":b0 a :Cold", ":b2 :to :freezer"].map(|it| (it.to_owned(), true));
+    let Outcome { gave_way, statistics, .. } = delete_among(&owl_horst(), &staying, lost.into_iter());
+    assert!(!gave_way && statistics.retired == 3 + 4 + 2, "{statistics:?}");
+}

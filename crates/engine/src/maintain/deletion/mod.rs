@@ -3,7 +3,7 @@
 //! 1. The changeset's first round retires the triples that lost their last graph, and judges all that removed rules derive.
 //! 2. Each further round joins what the last one retired with the closure as it was before the changeset. What that derives is
 //!    *suspect*, and is retired too, unless it is asserted or has older [`support`]. [`cliques`] need more care, and so
-//!    do the [`spared`] triples that mention one.
+//!    do the [`spared`] triples that mention one. A suspect whose search was [`dear`] is not searched again until nothing else is left to retire.
 //! 3. When nothing more is retired, all that is left is true. The candidates are then the retired triples that follow from
 //!    it in one step, the [`input`] that stood behind retired triples, and what the changeset adds. Ordinary rounds do the rest.
 //!
@@ -14,6 +14,7 @@
 //! An execution that resumes there finds the suspects of all the earlier rounds again.
 
 mod cliques;
+mod dear;
 mod input;
 mod leavers;
 mod retirements;
@@ -207,11 +208,21 @@ impl<'a> Deletion<'a> {
         }
         self.file(retirements, worker)?;
         if worker.replicated.cardinalities.total.delta == 0 {
-            let undecided = self.judge(Candidates::nowhere(worker.store), true, None, worker)?;
-            let last = self.review_spared(undecided, worker);
-            self.file(last, worker)?;
+            self.settle(Candidates::nowhere(worker.store), worker)?;
+        }
+        while worker.replicated.cardinalities.total.delta == 0
+            && let Some(put_off) = self.support.dear.take_put_off(worker)
+        {
+            self.settle(put_off, worker)?;
         }
         Ok(Triples::delta(worker))
+    }
+
+    /// Adds to the delta all that has to go of these `suspects`, of the undecided ones, and of the spared ones.
+    fn settle(&mut self, suspects: Candidates, worker: &mut Context) -> Result<(), Error> {
+        let judged = self.judge(suspects, true, None, worker)?;
+        let last = self.review_spared(judged, worker);
+        self.file(last, worker)
     }
 
     /// Adds to the `retirements` the triples that were spared, but may stand for the reason of a clique.

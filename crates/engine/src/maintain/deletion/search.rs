@@ -129,7 +129,7 @@ impl Search {
 }
 
 /// Takes out the `suspects` that are among those `found`. All keep their births.
-fn take_out(suspects: &mut Triples, found: &Triples, store: &Store) -> Triples {
+pub(super) fn take_out(suspects: &mut Triples, found: &Triples, store: &Store) -> Triples {
     let mut taken = Triples::none(store);
     for (place, found) in found.partitions.iter().enumerate().filter(|(_, it)| !it.segments.is_empty()) {
         let mut found = found.stored_reader(Order::BySubject);

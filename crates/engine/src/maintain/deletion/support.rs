@@ -15,7 +15,10 @@ use std::{collections::BTreeSet, mem};
 use tessera_failpoints::planted;
 use tessera_store::{Flags, SortedRunWriter};
 
-use super::search::{Reasons, Search};
+use super::{
+    dear::DearSearches,
+    search::{Reasons, Search},
+};
 use crate::{
     dataflow::{Any, Rider},
     execution::{Error, Execution},
@@ -79,6 +82,7 @@ pub(super) struct Support {
     joins: Option<Joins>,
     /// The templates that some search has not covered, by their positions.
     pub left_out: BTreeSet<usize>,
+    pub dear: DearSearches,
     forecast: Forecast,
     /// `None` only if no worker has any, and then on all.
     undecided: Option<Triples>,
@@ -91,10 +95,11 @@ pub(super) struct Support {
 
 impl Support {
     pub fn new(execution: &Execution) -> Self {
-        let (joins, left_out, undecided, has_lost) = Default::default();
+        let (joins, left_out, dear, undecided, has_lost) = Default::default();
         Self {
             joins,
             left_out,
+            dear,
             forecast: Forecast::new(THIN_SEARCH_ROUNDS, execution),
             undecided,
             interval: 1,
@@ -117,13 +122,17 @@ impl Support {
         Some(self.undecided.take()?.to_candidates(worker))
     }
 
-    /// Unless it `is_thorough`, it may keep some of the `suspects` as undecided. `None` if no worker has a suspect. Takes an exchange.
+    /// Unless it `is_thorough`, it may keep some of the `suspects` as undecided. It may [put some off](super::dear) in any case.
+    /// `None` if no worker has a suspect. Takes an exchange.
     pub fn divide(
         &mut self,
-        suspects: Triples,
+        mut suspects: Triples,
         is_thorough: bool,
         worker: &mut Context,
     ) -> Result<Option<Reasons>, Error> {
+        self.dear.put_off(&mut suspects, worker);
+        let work_so_far = |worker: &Context| worker.statistics.work + worker.statistics.derived;
+        let work_before = work_so_far(worker);
         let counting = Cardinalities::send_ahead(&suspects.partitions, 0, worker.exchange);
         let mut search = Search::new(suspects, worker.store);
         let work_max = self.forecast.work_max(worker.store.execution);
@@ -149,7 +158,9 @@ impl Support {
                 self.undecided.get_or_insert_with(|| Triples::none(worker.store)).extend([undecided])
             }
         }
-        Ok(Some(search.into_reasons(worker.store)))
+        let reasons = search.into_reasons(worker.store);
+        self.dear.note(&reasons.older, counts.total.all(), work_so_far(worker) - work_before, worker);
+        Ok(Some(reasons))
     }
 
     fn joins(&mut self, worker: &mut Context) -> &Joins {
