@@ -11,14 +11,18 @@ const PREFIXES: &str = "@prefix : <x:> . @prefix tessera: <urn:tessera:> . @pref
     @prefix string: <http://www.w3.org/2000/10/swap/string#> . @prefix math: <http://www.w3.org/2000/10/swap/math#> .";
 const KEY: &str = "?x :id ?k . ?y :id ?k .";
 
-/// The members come in two nights.
 fn check(sets: &str, own: &str, schema: &str) {
+    check_clique_of(MEMBERS, sets, own, schema);
+}
+
+/// The members come in two nights.
+fn check_clique_of(members: u64, sets: &str, own: &str, schema: &str) {
     let file = RuleFile { name: "own.n3".into(), text: format!("{PREFIXES} {own}") };
     let rules = RuleSet::parse(&[RuleFile::resolve(sets).unwrap(), vec![file]].concat()).unwrap();
     let (mut closure, mut total) = (StoredClosure::empty(8), Statistics::default());
-    for night in [0..MEMBERS / 2, MEMBERS / 2..MEMBERS] {
+    for night in [0..members / 2, members / 2..members] {
         let records = String::from_iter(night.map(|n| {
-            let serial = (n + 500) * 7919 % MEMBERS;
+            let serial = (n + 500) * 7919 % members;
             format!(
                 "<x:r{n}> <x:id> 'K1' ; <x:of> <x:k> ; <x:in> <x:g> ; <x:serial> {serial} ; <x:sample> <x:s{n}> .
                 <x:s{n}> <x:from> <x:k> ; <x:day> {serial} .\n"
@@ -29,9 +33,9 @@ fn check(sets: &str, own: &str, schema: &str) {
         closure =
             closure.extend(&rules, 2, Tuning::default(), || Ok(input.lock().unwrap().take()), note).unwrap();
     }
-    assert_eq!(total.merged, MEMBERS - 1, "{own} {schema}");
-    assert!(total.derived < 50 * MEMBERS, "{own} {schema}: {}", total.derived);
-    assert!(total.work < 500 * MEMBERS, "{own} {schema}: {}", total.work);
+    assert_eq!(total.merged, members - 1, "{own} {schema}");
+    assert!(total.derived < 50 * members, "{own} {schema}: {}", total.derived);
+    assert!(total.work < 500 * members, "{own} {schema}: {}", total.work);
 }
 
 fn check_equation(body: &str) {
@@ -87,6 +91,15 @@ fn another_rule_with_the_same_key_makes_no_pairs() {
         &format!("{{ {KEY} }} => {{ ?x :match ?y }} ."),
         "<x:id> a owl:InverseFunctionalProperty .",
     );
+}
+
+#[test]
+fn a_rule_that_has_nothing_to_do_with_equality_makes_no_pairs() {
+    let rule = "{ ?x :in ?g . ?y :in ?g } => { ?x :colleagueOf ?y } .";
+    check_clique_of(8000, "owl-horst", rule, "<x:id> a owl:InverseFunctionalProperty .");
+    let schema = "<x:colleagueOf> owl:propertyChainAxiom (<x:in> [ owl:inverseOf <x:in> ]) .
+        <x:id> rdfs:domain <x:Person> . <x:Person> owl:hasKey (<x:id>) .";
+    check_clique_of(8000, "owl-rl", "", schema);
 }
 
 #[test]

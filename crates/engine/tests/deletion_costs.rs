@@ -395,3 +395,20 @@ fn a_suspect_that_was_put_off_is_retired_in_the_end() {
     let Outcome { gave_way, statistics, .. } = delete_among(&owl_horst(), &staying, lost.into_iter());
     assert!(!gave_way && statistics.retired == 3 + 4 + 2, "{statistics:?}");
 }
+
+/// Nothing that is asserted joins the records, so their clique is dissolved. They must be merged again before the chain pairs them.
+#[test]
+fn a_dissolved_clique_is_not_paired_before_it_is_merged_again() {
+    const RECORDS: u64 = 3000;
+    let rules = RuleFile::resolve("owl-rl").unwrap();
+    for key in
+        [":Person owl:hasKey (:email) .", ":email rdfs:subPropertyOf [ a owl:InverseFunctionalProperty ] ."]
+    {
+        let schema = format!("{key} :colleagueOf owl:propertyChainAxiom (:worksFor :employs) .");
+        let jobs = (0..RECORDS)
+            .map(|it| (format!(":r{it} a :Person ; :worksFor :acme . :acme :employs :r{it}"), false));
+        let keys = (0..RECORDS).map(|it| (format!(":r{it} :email 'ada'"), it == 4));
+        let Outcome { gave_way, statistics, .. } = delete_among(&rules, &schema, jobs.chain(keys));
+        assert!(!gave_way && statistics.work < 500 * RECORDS, "{key} {statistics:?}");
+    }
+}

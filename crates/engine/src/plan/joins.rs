@@ -149,6 +149,11 @@ impl<'j> Task<'j> {
         lists_all_matches && template.tail.is_empty() && (0..template.data.len()).all(is_stored)
     }
 
+    /// Whether one of these early `plans` has found all its matches.
+    pub fn was_early(&self, plans: &[Rc<Plan>], counts: &Cardinalities) -> bool {
+        self.is_among(plans) && self.can_be_early(counts)
+    }
+
     pub(super) fn double_if_transitive(&mut self) {
         self.delta_rule.doubles =
             self.delta_rule.delta == Some(1) && self.instance.strategy == Strategy::Transitive;

@@ -31,7 +31,7 @@ pub(crate) use self::{
     deletion::Grounds,
     joins::{Joins, Task},
     planner::{Planner, questions_for},
-    program::{Equivalence, Functional, Program},
+    program::{Equivalence, Functional, Program, Trial},
     steps::{
         Bound, CUT_SHORT, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, OLDER,
         Operator, Plan, Probe, Reduction, RowLayout, Seek, Side, Step, Take, Thinning, Trigger, Visit,

@@ -25,23 +25,34 @@ impl Worker<'_> {
         let tuning = &self.execution.tuning;
         let (doubles, runs_ahead) =
             (self.doubling.is_due(tuning), self.run_ahead.advance(&self.replicated.cardinalities, tuning));
-        self.choose_joins();
         let early = early.filter(|_| !runs_ahead);
         let done = early.as_ref().map_or(&[][..], |it| &it.plans);
-        let plans = self.lend(UPKEEP, |it| plan(doubles, runs_ahead, done, it));
+        let passed = self.choose_joins(done);
+        let mut plans = self.lend(UPKEEP, |it| plan(doubles, runs_ahead, done, it));
+        plans.retain(|plan| !passed.iter().flat_map(|it| &it.plans).any(|tried| Rc::ptr_eq(plan, tried)));
         let candidates = match early {
             Some(early) if plans.is_empty() => early.candidates,
             Some(early) => self.timed(JOIN, |worker| worker.join(&plans, false)).with(early.candidates),
             None => self.timed(JOIN, |worker| worker.join(&plans, runs_ahead)),
         };
         self.program.settle_joined();
-        candidates
+        passed.into_iter().map(|it| it.candidates).fold(candidates, Candidates::with)
     }
 
     fn join(&mut self, plans: &[Rc<Plan>], runs_ahead: bool) -> Candidates {
+        self.join_within(u64::MAX, plans, runs_ahead).expect("its work has no limit")
+    }
+
+    /// `None` on all workers if one of them reaches its `work_max`.
+    pub(super) fn join_within(
+        &mut self,
+        work_max: u64,
+        plans: &[Rc<Plan>],
+        runs_ahead: bool,
+    ) -> Option<Candidates> {
         let Self { execution, store, exchange, shared, .. } = self;
         let Replicated { cardinalities, broadcast } = &self.replicated;
-        let input = JoinInput { store, broadcast, cardinalities, given: None, work_max: u64::MAX };
+        let input = JoinInput { store, broadcast, cardinalities, given: None, work_max };
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
         if runs_ahead {
             let planner = Planner { execution, cardinalities, degrees: &self.degrees, range_indexes: &[] };
@@ -52,7 +63,7 @@ impl Worker<'_> {
         if runs_ahead {
             shared.neighbours.withdraw(store);
         }
-        candidates.expect("its work has no limit")
+        candidates
     }
 
     pub(super) fn insert(&mut self, candidates: Candidates) -> Inserted {
@@ -187,7 +198,7 @@ fn plan(doubles: bool, runs_ahead: bool, early: &[Rc<Plan>], worker: &mut Contex
         broadcast.treat_as_hubs(frequent.map(|(predicate, _)| predicate));
     }
     let mut tasks = program.tasks(cardinalities, doubles);
-    tasks.retain(|task| !(task.is_among(early) && task.can_be_early(cardinalities)));
+    tasks.retain(|task| !task.was_early(early, cardinalities));
     let plans = worker.plan_tasks(tasks, None);
     if runs_ahead && worker.exchange.is_distributed() {
         let Replicated { cardinalities, broadcast } = worker.replicated;

@@ -19,8 +19,11 @@ use tessera_rules::{LoweredRule, RuleSet};
 use tessera_store::Id;
 
 pub(super) use self::shapes::with_sources;
-pub(crate) use self::shapes::{Equivalence, Functional};
 use self::{shapes::Shapes, waiting::Waiting};
+pub(crate) use self::{
+    shapes::{Equivalence, Functional},
+    waiting::Trial,
+};
 use super::{
     constants::Constants,
     instance::Instance,

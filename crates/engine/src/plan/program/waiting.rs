@@ -14,11 +14,21 @@ use crate::{
     plan::{
         instance::{Instance, Strategy},
         joins::Task,
+        steps::Plan,
         table::{Row, Table},
         template::{Predicate, Shape, Template},
     },
     state::{Age, Cardinalities},
 };
+
+/// How soon a rule's pairs are taken for those of a clique.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trial {
+    /// They have to do with equality, so they probably are.
+    Strict,
+    /// Any other rule that pairs terms. Its pairs mostly stay apart, and a wait then only adds to their cost.
+    Lenient,
+}
 
 /// The rows of one template that wait.
 #[derive(Default)]
@@ -52,34 +62,46 @@ impl Program {
         }
     }
 
-    /// The next round's joins of the other rules that could wait. No count of triples says how many pairs they would make.
-    pub fn tasks_on_trial(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
-        let instances = self.on_trial().flat_map(|it| self.states[it].instances.iter().flatten());
+    /// The templates that have rows for a `trial`: those with stars and their tables, and the transitive ones that have lost theirs.
+    /// No count of triples says how many pairs they would make.
+    pub fn on_trial(&self, trial: Trial) -> Vec<usize> {
+        let has_table = |position: &&usize| self.states[**position].schema_use == SchemaUse::Table;
+        let is_transitive = |position: &&usize| matches!(self.states[**position].written.shape, Shape::Chain { carried, along } if carried == along);
+        let transitive = self.with_schema.iter().filter(is_transitive).filter(move |it| !has_table(it));
+        let all = transitive.chain(self.with_stars.iter().filter(has_table)).copied();
+        let trial_of = |position| match self.rows_near_equality(position).next() {
+            Some(_) => Some(Trial::Strict),
+            None => self.states[position].rows_that_may_wait().next().map(|_| Trial::Lenient),
+        };
+        all.filter(|&position| trial_of(position) == Some(trial)).collect()
+    }
+
+    /// The next round's joins of the templates at these `positions`.
+    pub fn tasks_of(&self, positions: &[usize], cardinalities: &Cardinalities) -> Vec<Task<'_>> {
+        let instances = positions.iter().flat_map(|&it| self.states[it].instances.iter().flatten());
         let instances = Vec::from_iter(instances.map(Rc::as_ptr));
         let mut tasks = if instances.is_empty() { Vec::new() } else { self.tasks(cardinalities, false) };
         tasks.retain(|task| instances.contains(&ptr::from_ref(task.instance)));
         tasks
     }
 
-    /// Has those rules wait.
-    pub fn hold_those_on_trial(&mut self) {
-        for position in Vec::from_iter(self.on_trial()) {
-            let rows = Table::from_iter(self.rows_on_trial(position).cloned());
+    /// Has the rows wait whose `plans` have failed a `trial`. After a strict one, all that were on it wait.
+    pub fn hold_after(&mut self, trial: Trial, plans: &[Rc<Plan>]) {
+        let was_tried = |instance: &&Rc<Instance>| {
+            instance.plans.borrow().iter().any(|(_, own)| plans.iter().any(|plan| Rc::ptr_eq(plan, own)))
+        };
+        for position in self.on_trial(trial) {
+            let tried = self.states[position].instances.iter().flatten().filter(was_tried);
+            let rows: Table = match trial {
+                Trial::Strict => self.rows_near_equality(position).cloned().collect(),
+                Trial::Lenient => tried.flat_map(|it| &it.rows).cloned().collect(),
+            };
             self.hold(position, |_, row| rows.contains(row));
         }
     }
 
-    /// The templates that have stars and their tables, and the transitive ones that have lost theirs.
-    fn on_trial(&self) -> impl Iterator<Item = usize> {
-        let has_table = |position: &&usize| self.states[**position].schema_use == SchemaUse::Table;
-        let is_transitive = |position: &&usize| matches!(self.states[**position].written.shape, Shape::Chain { carried, along } if carried == along);
-        let transitive = self.with_schema.iter().filter(is_transitive).filter(move |it| !has_table(it));
-        let all = transitive.chain(self.with_stars.iter().filter(has_table)).copied();
-        all.filter(|&position| self.rows_on_trial(position).next().is_some())
-    }
-
-    /// A trial costs a second join, so rows are spared it if their pairs have nothing to do with equality.
-    fn rows_on_trial(&self, position: usize) -> impl Iterator<Item = &Row> {
+    /// The rows that may wait, and whose pairs lead to equality or share a key that does.
+    fn rows_near_equality(&self, position: usize) -> impl Iterator<Item = &Row> {
         let state @ TemplateState { written, .. } = &self.states[position];
         let is_by_key = self.with_pairs_by_key.contains(&position);
         let takes_all = written.shape != Shape::Plain || is_by_key && written.head[0].kind != Predicate::Term;
