@@ -19,6 +19,15 @@ class of `rdf:nil` lost a reason in every round. It had an older one and was spa
 It does not matter what made it dear. The suspects that it spared are remembered, and if they are suspects again they wait until nothing else is left to retire.
 This changes only the order in which suspects are judged, which undecided suspects had already made free. No reason is trusted that was not trusted before.
 
+**What it gains.** The bug's graph, given to the engine alone with two workers. Both nights take 121 rounds, and retire 3,660 facts.
+
+| | derived | the rules' work |
+|---|--:|--:|
+| no search counts as dear | 1,205,213 | 2,469,437 |
+| now | 43,771 | 140,853 |
+
+With four workers that night still gives way to a rebuild. By my reckoning the rounds do that, and not the searches: each after the 64th is charged to every worker's share of the allowance.
+
 **What it costs.**
 - The sum rides on the next exchange, so an ordinary round has no further one.
 - After a dear search, a deletion ends with one more search, of a few exchanges.

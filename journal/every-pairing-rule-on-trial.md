@@ -21,6 +21,15 @@ Of those rules only the rows that were tried wait. The waiting itself, the stars
 
 **The one trap.** A trial now uses the worker's filter of sent triples. When it fails, that filter has seen triples which were dropped, so it is replaced.
 
+**What it gains.** The figures for now are of the engine alone, with four workers. Those for 0.6 are the bugs' own, and for the last two rows from `tessera reason`.
+
+| | 0.6 | now |
+|---|--:|--:|
+| the night that deletes one of 20,000 keys: derived | 400 million | 60,009 |
+| 30,000 colleagues with one inverse functional key: derived | 900 million | 150,001 |
+| the Gene Ontology under `owl-el` and `equality`: rounds; the rules' work | 18; 11.7 million | 18; 11.9 million |
+| LUBM(1) under `owl-rl`: rounds; the rules' work | 10; 235,000 | 10; 231,000 |
+
 **What it costs.**
 - Under equality, a round that brings a pairing rule over 1,000 triples has two joins in turn where it had one, and so a few more exchanges.
 - A rule whose many pairs are real wastes its limit once in a changeset, waits until the others rest, and then meets all triples, not only the new ones. In a night that is at most this rule's part of a rebuild.
