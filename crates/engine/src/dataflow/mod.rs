@@ -57,7 +57,6 @@ pub(crate) use self::{
     line::Line,
     message::{Address, Channel, Item, Payload, decode, encode},
     outbox::Outbox,
-    parcels::{buffer_bytes, links_bytes},
     pile::Pile,
     port::{Any, Port, Sum},
     riders::Rider,

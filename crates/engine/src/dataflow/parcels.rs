@@ -10,25 +10,8 @@ use timely::{Bincode, communication::Bytesable};
 
 use super::transport::{Envelope, Packet};
 
-/// What the buffers of all links of a process have together, unless that would make them larger or smaller than these.
-const ALL_BUFFERS_BYTES: usize = 16 << 20;
-const BUFFER_BYTES: (usize, usize) = (64 << 10, 1 << 20);
-/// In each direction there is the buffer in use, and the one before it.
-const BUFFERS_PER_LINK: usize = 4;
-/// For a link's two threads, its encryption, and the buffers of its stream.
-const OTHER_BYTES_PER_LINK: usize = 512 << 10;
 /// More than the encoding of a message and its envelope adds to its body.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
-
-/// The size of each buffer among so many processes.
-pub(crate) fn buffer_bytes(processes: usize) -> usize {
-    (ALL_BUFFERS_BYTES / BUFFERS_PER_LINK / processes.max(1)).clamp(BUFFER_BYTES.0, BUFFER_BYTES.1)
-}
-
-/// What the links to all others take in one of so many processes.
-pub(crate) fn links_bytes(processes: usize) -> usize {
-    processes.saturating_sub(1) * (BUFFERS_PER_LINK * buffer_bytes(processes) + OTHER_BYTES_PER_LINK)
-}
 
 /// A part of an encoded packet. Those of one sender follow each other on their link.
 #[derive(Serialize, Deserialize)]
@@ -103,7 +86,7 @@ fn any_packet_fits_the_buffers_and_arrives_in_order() {
             |it: Envelope| it.messages.into_iter().map(move |m| (it.from, m.body.into_encoded()));
         Vec::from_iter(packet.envelopes.into_iter().flat_map(of_envelope))
     };
-    let (buffer, half) = (BUFFER_BYTES.0, BUFFER_BYTES.0 / 2);
+    let (buffer, half) = (64 << 10, 32 << 10);
     for sizes in [&[1][..], &[0; 5_000], &[half - 200, half - 50, half, half + 1], &[9, 40 * buffer, 9]] {
         let packet = || {
             let message = |(number, &bytes): (usize, &usize)| {

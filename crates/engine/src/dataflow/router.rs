@@ -23,7 +23,6 @@ use super::{
     flow::Flow,
     grid::{Grid, Hop},
     message::Recipient,
-    parcels::buffer_bytes,
     transport::{END, Links, Packet, Transport},
 };
 
@@ -77,7 +76,7 @@ pub(crate) fn route(
     let join = |(hop, mut timely): (Hop, Worker)| {
         let members = grid.members(hop, process);
         let (position, sluice) = (timely.index(), flow.sluice(hop).clone());
-        let links = Links { position, buffer_bytes: buffer_bytes(grid.processes), sluice };
+        let links = Links { position, buffer_bytes: crate::execution::buffer_bytes(grid.processes), sluice };
         let relay = Relay::new(Transport::new(&mut timely, 0..members.len(), 0..members.len()).over(links));
         assert_eq!(
             relay.transport.channel,

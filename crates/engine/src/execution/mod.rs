@@ -2,6 +2,7 @@
 
 mod changeset;
 mod host;
+mod links;
 mod statistics;
 mod tuning;
 
@@ -11,13 +12,14 @@ use tessera_store::Entry;
 pub use tessera_store::{Header, UpperProgress};
 pub(crate) use tessera_store::{UpperPhase, UpperPosition};
 
+pub(crate) use self::links::buffer_bytes;
+use self::links::links_bytes;
 pub use self::{
     changeset::{Changeset, StampedChunks},
     host::{Error, Host, HostError, RoundEnd},
     statistics::{Phases, RuleStatistics, Statistics},
     tuning::Tuning,
 };
-use crate::dataflow::links_bytes;
 
 /// A request to extend a closure until nothing is new. It is the same in every process, except for the memory in its
 /// `tuning`.

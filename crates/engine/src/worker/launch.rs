@@ -30,7 +30,7 @@ use xxhash_rust::const_xxh32::xxh32;
 
 use super::{Shared, Worker};
 use crate::{
-    dataflow::{Abandoned, Corked, Exchange, Flow, Grid, Line, Neighbour, Sum, buffer_bytes, route},
+    dataflow::{Abandoned, Corked, Exchange, Flow, Grid, Line, Neighbour, Sum, route},
     execution::{Error, Execution, Host},
 };
 
@@ -242,7 +242,7 @@ fn close(mut connections: Vec<CommsGuard>) -> Result<(), Error> {
 /// Timely asks for buffers of 1 MiB, and makes do with smaller ones as long as each message fits.
 fn hooks(processes: usize) -> Hooks {
     let mut hooks = Hooks::default();
-    hooks.refill.logic = Arc::new(move |_| Box::new(vec![0; buffer_bytes(processes)]));
+    hooks.refill.logic = Arc::new(move |_| Box::new(vec![0; crate::execution::buffer_bytes(processes)]));
     hooks.refill.limit = Some(1);
     hooks
 }
