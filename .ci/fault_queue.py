@@ -19,6 +19,15 @@ CORES_PER_RUN = 2
 # These run a second time, on nodes that seal nearly every record at once.
 SEALED = ("drafts", "datasets", "durable", "lost-chunk", "disks-in-turn", "catalog-rot", "upper-purge", "withdrawals")
 
+# These known issues are races, or need idle cores. They would fail to show now and then, and so are left to `known_issues/run`.
+BY_CHANCE = (
+    "input-renamed-import-is-published-beside-old-one",
+    "leader-is-deposed-by-an-upload-to-it",
+    "proxy-timeout-stops-release-and-erasure-for-good",
+    "threads-limit-ends-the-node",
+    "update-beside-purge-gets-410",
+)
+
 
 def commands(binaries: Path) -> dict[str, list[str]]:
     sys.path.insert(0, str(ROOT))
@@ -27,7 +36,7 @@ def commands(binaries: Path) -> dict[str, list[str]]:
     def faults(verb: str, name: str, binary: str) -> list[str]:
         return [sys.executable, "-m", "faults", verb, name, "--binary", str(binaries / binary)]
 
-    issues = [script.stem for script in (ROOT / "known_issues").glob("*-*.py")]
+    issues = [script.stem for script in (ROOT / "known_issues").glob("*-*.py") if script.stem not in BY_CHANCE]
     settings = [f"TESSERA={binaries / 'tessera'}", f"TESSERA_PYTHON={binaries / 'python/bin/python'}"]
     sealing, out = ["env", "TESSERA_VOLUME_RECORDS=3"], ["--out", str(ROOT / "target/faults/sealed")]
     return (

@@ -1,5 +1,6 @@
 """What several reproductions share."""
 
+import http.client
 import os
 
 from rig import Cluster, file, scene, tessera, wait
@@ -37,3 +38,18 @@ def secured(nodes=1, **named):
 
 def bearer(token, **more):
     return {"Authorization": f"Bearer {token}", **more}
+
+
+PREFIXES = """@prefix : <http://example.org/> . @prefix owl: <http://www.w3.org/2002/07/owl#> .
+@prefix rdfs: <http://www.w3.org/2000/01/rdf-schema#> . @prefix rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> .
+"""
+
+
+def begin(cluster, method, path, headers, node=0):
+    """Sends the head of a request, and gives the connection."""
+    connection = http.client.HTTPConnection(cluster.address(node), timeout=60)
+    connection.putrequest(method, path)
+    for name, value in headers.items():
+        connection.putheader(name, value)
+    connection.endheaders()
+    return connection
