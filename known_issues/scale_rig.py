@@ -56,8 +56,8 @@ class Many(Cluster):
     def remove_groups(self):
         for group in [*self.groups, *{it.parent for it in self.groups}]:
             wait(
-                lambda: not group.exists() or subprocess.run(["rmdir", group], capture_output=True).returncode == 0,
-                10,  # noqa: B023
+                lambda: not group.exists() or subprocess.run(["rmdir", group], capture_output=True).returncode == 0,  # noqa: B023
+                10,
             )
 
     def limit_disk(self, node, bytes_per_second, way="read"):
