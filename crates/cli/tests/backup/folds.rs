@@ -110,11 +110,11 @@ fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
     cluster.tessera(&["draft", "discard", "slow"]);
     cluster.tessera(&["tag", "cited", "--delete"]);
     assert!(rows_loaded_by_a_rebuild(&cluster) <= 3 * 2 * RECORDS as u64);
-    wait_for_stored(&cluster, &[6, 7]);
+    wait_for_stored(&cluster, &[5, 6, 7]);
 
     back_up(&cluster, &[&backup, "--keep", "1"]);
     let last_bytes = bytes_in(format!("{backup}/chunks"));
-    assert!(last_bytes < 2 * first_bytes, "{last_bytes} for three batches, and {first_bytes} for two");
+    assert!(2 * last_bytes < 5 * first_bytes, "{last_bytes} for four batches, and {first_bytes} for two");
     catch_up(&cluster);
     wait_until("the archive has let go of most", || bytes_in(format!("{archive}/chunks")) < last_bytes * 3);
     cluster.kill(0);
@@ -122,10 +122,12 @@ fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
     for place in [backup, archive, salvaged] {
         let new = restored(&place);
         assert_has(&new, 7);
-        new.tessera(&["withdraw", "night-7"]);
-        new.tessera(&["run"]);
-        assert_has(&new, 6);
-        refused(&new, &["withdraw", "night-6"], 2, "later ones have followed it");
+        for night in [7, 6] {
+            new.tessera(&["withdraw", &format!("night-{night}")]);
+            new.tessera(&["run"]);
+            assert_has(&new, night - 1);
+        }
+        refused(&new, &["withdraw", "night-5"], 2, "later ones have followed it");
     }
 }
 
