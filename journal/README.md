@@ -211,6 +211,27 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [The IRIs of OBO's ids, and clusters that have the old ones](obo-iris.md)
 - [What a preview shows](previews.md)
 
+## Mending 0.6
+- [A batch says what it does](what-a-batch-does.md)
+- [A release follows its parent](parents-of-releases.md)
+- [What is noted for corrections, and when](notes-for-corrections.md)
+- [Whose a node is](whose-a-node-is.md)
+- [One set through all places](one-set-through-all-places.md)
+- [What a restore may do to a source](restoring-sources.md)
+- [Repeats after a restore](repeats-after-a-restore.md)
+- [How a backup ends while chunks are dropped](holding-chunks-for-backups.md)
+- [One way to share a step among nodes](shared-steps.md)
+- [Room for releases, on disk and in memory](room-for-releases.md)
+- [What a read error means](unreadable-files.md)
+- [Quotes in tables: read exactly, or refuse](quotes-in-tables.md)
+- [The main job on 200 machines, with 0.6](two-hundred-machines.md)
+- [Being late must make no more work](late-peers.md)
+- [The memory of the dataflow's links](memory-of-links.md)
+- [A deletion makes a dear search twice, and not in every round](dear-searches.md)
+- [Every rule that pairs terms is on trial](every-pairing-rule-on-trial.md)
+- [What tessera promises](promises-by-number.md)
+- [The promises of tessera 0.6 (197bf4c5), held against new records](promises-under-operators-tasks.md)
+
 ## A night that costs what has changed
 - [Where the time goes, on 48 machines](where-the-time-goes.md)
 - [Schemas that fit no table](large-schemas.md)

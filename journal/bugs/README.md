@@ -5,6 +5,8 @@ The bugs that are open were found since, or are what a fix has left. They are in
 `consensus-sole-voter-heard-a-leader` passes only because its node now waits for a stopped seed;
 a copy that keeps the seed running fails on 0.2 and passes too.
 
+The bugs of 0.6 (197bf4c5) have one file each, under the name of the reproduction. Their causes are under [Mending 0.6](../README.md#mending-06).
+
 ## What the fixes since 0.4 cost
 The [changelog](../../CHANGELOG.md) has the costs in availability and format, and each entry has its own. The first run has no cost that five runs can show. A night takes about 0.03 s longer, or 3 to 6%.
 These are seconds from `tessera bench --triples 50M --nodes 6 --workers 4 --nights 2` on a quiet machine of 32 cores: the median and range of five runs of each commit, in turn. All answers were right.
