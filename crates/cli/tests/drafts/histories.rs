@@ -198,6 +198,17 @@ impl History {
         assert_eq!(self.site.quads(&format!("--draft {name}")), replay(&changes).0);
     }
 
+    /// No flag publishes a release over a newer one, and that is all that the `refusal` may be about.
+    fn discard_overtaken(&mut self, name: &str, refusal: &str) {
+        let is_named = |change: &Change| {
+            matches!(change, Change::Batch(id, graph, true, _)
+                if refusal.contains(&format!("release of <{graph}> has changed, and its batch {id} has")))
+        };
+        assert!(self.drafts.remove(name).unwrap().1.iter().any(is_named), "{refusal}");
+        self.site.ok("draft discard", name);
+        self.published = self.live.len();
+    }
+
     fn take_step(&mut self) {
         let name = &format!("draft-{}", self.random.u8(..3));
         match self.random.u8(..20) {
@@ -213,7 +224,11 @@ impl History {
             17 | 18 if self.drafts.contains_key(name) => {
                 // The model of writes says which drafts conflict. Here each is meant to overwrite what it meets.
                 if self.site.ask("POST", &format!("/drafts/{name}/publish"), "", "").status != 200 {
-                    self.site.publish_over(name);
+                    let words = format!("draft publish --if-match {}", self.site.latest());
+                    let output = self.site.command(&crate::arguments(&words, name)).output().unwrap();
+                    if !output.status.success() {
+                        return self.discard_overtaken(name, &String::from_utf8_lossy(&output.stderr));
+                    }
                 }
                 self.live.extend(self.drafts.remove(name).unwrap().1);
                 self.published = self.live.len();
