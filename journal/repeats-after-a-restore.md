@@ -18,6 +18,8 @@ The review held that this cannot be mended: a repeat is the same command as a re
 **What was chosen.** No write gets in during a restore, so its first version has just what it restored, and the status names that version. `ingest` refuses to apply anew a file whose last batch is in it.
 Repeats come in order, so once a source has a release from after the restore, they are past the backup's end, and the refusal ends. It stays for a withdrawn file. A new `--id` asks for the file, and keeps the corrections, which `--again` would not.
 
+**A wrong first try** let in a repeated patch that changes no row. It became the head, which ended the refusals too soon.
+
 **What it costs.** One request for the status when a saved file is sent anew. A return to an old file just after a restore is refused once.
 
 **What is left.** An unchanged release without an id leaves no record. If its file has another name or other bytes than the head's, its repeat is new to the cluster. The manual says so.

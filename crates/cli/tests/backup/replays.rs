@@ -48,6 +48,9 @@ fn a_file_that_the_restore_had_is_applied_anew_only_on_request() {
     let patch = file(&old, "1.rdfp", "A <x:ben> <x:is> <x:new> <x:lab> .\n");
     let again = [release(&good), vec!["--again"]].concat();
     old.tessera(&again);
+    let earlier = file(&old, "0.rdfp", "A <x:ann> <x:is> <x:good> <x:lab> .\n");
+    let earlier = vec!["ingest", "--source", "x:lab", &earlier];
+    old.tessera(&earlier);
     old.tessera(&["ingest", "--source", "x:lab", &patch]);
     let saved: serde_json::Value =
         serde_json::from_str(&old.tessera(&[release(&bad), vec!["--json"]].concat())).unwrap();
@@ -56,7 +59,7 @@ fn a_file_that_the_restore_had_is_applied_anew_only_on_request() {
     back_up(&old, &[&place]);
 
     let new = restored(&place);
-    for command in [again, release(&good), release(&bad)] {
+    for command in [again, earlier, release(&good), release(&bad)] {
         refused(&new, &command, 2, "before the cluster was restored");
     }
     new.tessera(&["ingest", "--source", "x:lab", &patch]);

@@ -73,7 +73,8 @@ impl Ingest {
     /// After a restore, clients repeat commands that it may have had. Without an id, that looks just like a return to an old file.
     /// So such a file is refused, until its source has a release that has come since the restore. A withdrawn one stays refused.
     fn check_no_replay(&self, upload: &Upload, saved: &[ListedBatch]) -> anyhow::Result<()> {
-        let is_asked = self.args.replace || self.args.again;
+        // Even a patch that changes no row would make a new head, and so end the refusals.
+        let is_asked = self.args.replace || self.args.again || self.args.source.is_some();
         let Some(last) = saved.last().filter(|_| is_asked && !upload.is_import) else { return Ok(()) };
         let restored = 1..=self.client.status()?.restored_version;
         let is_restored = |it: &ListedBatch| restored.contains(&it.batch.version);
