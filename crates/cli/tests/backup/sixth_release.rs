@@ -47,3 +47,17 @@ fn its_backup_and_its_archive_are_restored() {
         assert_goes_on(&new, &source);
     }
 }
+
+#[test]
+fn a_record_that_its_release_has_shown_stays_blocked_until_that_is_lifted() {
+    let mut cluster = unpacked_from("0.6", "nightly", 1);
+    start(&mut cluster);
+    let record = "<http://example.org/test4>";
+    let edit = || cluster.put_batch(0, "edit", format!("{record} <x:says> \"more\" .")).status;
+    let empty = cluster.directory().join("empty.nt").display().to_string();
+    std::fs::write(&empty, "<x:a> <x:b> <x:c> .\n").unwrap();
+    cluster.tessera(&["ingest", "--replace", "--force", "--graph", "x:bank", &empty]);
+    assert_eq!(edit(), 400);
+    cluster.tessera(&["admin", "block", "--undo", record]);
+    assert_eq!(edit(), 201);
+}

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind, Delivery, KeyedHash, Source, Traces};
-use tessera_catalog::{FileCommand, JobId, NewChunk, NewFile, Purpose, Refusal, ToDraft, Upload};
+use tessera_catalog::{FileCommand, NewChunk, Purpose, Refusal, ToDraft, Upload};
 use tessera_consensus::OpenJob;
 use tessera_node::{Error, now_ms};
 use tessera_rdf::{Chunk, Opening, Piece};
@@ -483,34 +483,5 @@ impl Uploads {
             draft,
         };
         Ok(Arc::new(state))
-    }
-
-    /// The job of an upload, which is opened when it is first needed.
-    pub(crate) async fn job_of(&self, state: &UploadState) -> Result<JobId, Error> {
-        Ok(state.job.get_or_try_init(|| self.node.consensus.open(Purpose::Upload).boxed()).await?.id())
-    }
-
-    /// The outcome for a batch that was saved before.
-    async fn repeat(
-        &self,
-        draft: Option<&str>,
-        id: &str,
-        content_hash: [u8; 32],
-    ) -> Result<(bool, Batch), Error> {
-        let catalog = self.node.with_batch(self.node.consensus.local(), id).await?;
-        let saved = catalog.batch_in(draft, id)?;
-        if content_hash != saved.content_hash {
-            return Err(Refusal::Conflict(id.to_owned()).into());
-        }
-        // The first try may have ended between the catalog's yes and this.
-        self.node.consensus.confirm_history(Some(id)).await?;
-        Ok((false, saved.acknowledgement(id)))
-    }
-
-    /// The content of a file that is not on record yet.
-    pub(crate) async fn read_new(&self, file: &NewFile) -> Result<Bytes, Error> {
-        let catalog = self.node.consensus.local();
-        let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
-        Ok(self.node.read_from(&catalog, file.label, up.collect()).await?)
     }
 }

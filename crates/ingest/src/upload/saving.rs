@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tessera_api::{Batch, BatchKind};
 use tessera_catalog::{
-    Catalog, Command, DraftCommand, FileCommand, InputCommand, JobId, NewChunk, Outcome, Refusal, Upload,
+    Catalog, Command, DraftCommand, FileCommand, InputCommand, JobId, NewChunk, NewFile, Outcome, Purpose,
+    Refusal, Upload,
 };
 use tessera_consensus::{Error as ConsensusError, guarded};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 
-use super::Unsaved;
 use super::conditions::LATER_TESTS_MAX;
+use super::{Unsaved, UploadState};
 use crate::copies::{are_enough, counted};
 use crate::group::Grouped;
 use crate::{LossTest, ReadChunk, Uploads};
@@ -220,5 +222,34 @@ impl Uploads {
             upload.new_through = catalog.inputs.last_sequence();
         }
         Ok(saved)
+    }
+
+    /// The job of an upload, which is opened when it is first needed.
+    pub(crate) async fn job_of(&self, state: &UploadState) -> Result<JobId, Error> {
+        Ok(state.job.get_or_try_init(|| self.node.consensus.open(Purpose::Upload).boxed()).await?.id())
+    }
+
+    /// The outcome for a batch that was saved before.
+    pub(super) async fn repeat(
+        &self,
+        draft: Option<&str>,
+        id: &str,
+        content_hash: [u8; 32],
+    ) -> Result<(bool, Batch), Error> {
+        let catalog = self.node.with_batch(self.node.consensus.local(), id).await?;
+        let saved = catalog.batch_in(draft, id)?;
+        if content_hash != saved.content_hash {
+            return Err(Refusal::Conflict(id.to_owned()).into());
+        }
+        // The first try may have ended between the catalog's yes and this.
+        self.node.consensus.confirm_history(Some(id)).await?;
+        Ok((false, saved.acknowledgement(id)))
+    }
+
+    /// The content of a file that is not on record yet.
+    pub(crate) async fn read_new(&self, file: &NewFile) -> Result<Bytes, Error> {
+        let catalog = self.node.consensus.local();
+        let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
+        Ok(self.node.read_from(&catalog, file.label, up.collect()).await?)
     }
 }
