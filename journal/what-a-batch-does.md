@@ -46,6 +46,9 @@ The first `COPY` paired any equal structure. An old test then failed: withdrawin
 ## What stays open
 A purge forgets a deletion from a graph that has no source. If a source of quads gains the graph, the row comes back, and without the purge it would not. To keep a hash of every deleted row of every graph would undo much of a purge. To end those masks at the gain needs another kind of row, and a reload of the release whenever an earlier edit is withdrawn. The model avoids those rows.
 
+Four of fourteen seeds showed another effect of a purge. A release of quads notes its graphs after purged masks have taken rows out. If those hide all its rows in a graph, the source does not own that graph until a release has another row there. No seed showed a wrong row.
+To note the graphs first would put an erased IRI into the record, so it must happen between the filter and the masks. The model avoids such releases.
+
 ## Costs
 - A dataset runs for each patch of a source that has any of its graphs.
 - A deletion without a graph after an insertion now reads, and may have to publish what waits.

@@ -99,6 +99,10 @@ impl State {
         self.owners.contains_key(&graph) || self.lacking.contains_key(&graph)
     }
 
+    pub fn masks(&self, row: &Row) -> bool {
+        self.edits.get(row) == Some(&false)
+    }
+
     /// The rows that have been deleted from graphs which are no source's.
     pub fn deleted_elsewhere(&self) -> impl Iterator<Item = Row> {
         self.edits.iter().filter(|(row, adds)| !**adds && !self.has_corrections(row.0)).map(|it| *it.0)
