@@ -27,6 +27,9 @@ ok(cluster, "update", "--id", "street", correction)
 release("2 High St")
 ok(cluster, "tag", "paper")
 ok(cluster, "corrections", "retire", "street")
+# No kept version has the link to the old address any more.
+for night in range(3):
+    ok(cluster, "update", f"INSERT DATA {{ <x:ann> <x:seen> {night} }}")
 said = ok(cluster, "erase", "<x:ben>", "--yes", "--grace", "0s", *["--drop-tags"] * CONTROL).stderr
 tagged = cluster.command("export", "--version", "paper").stdout
 check("erased:" not in said or "Main St" not in tagged, "a tag has an erased person's street")
