@@ -254,7 +254,7 @@ fn warn_of_what_stays(found: &Mentions, choice: Option<Unclear>) -> bool {
     if !is_decided {
         eprintln!(
             "warning: nodes that linked to a blocked term stay, without that link, and may be the person's. They came in {}. \
-             Once this command has been given --unclear, send each of those releases again, and then run `tessera admin purge`",
+             Send each of those releases again, without --force, and erase or keep the nodes that its refusal names",
             found.undecided.join(", ")
         );
     }

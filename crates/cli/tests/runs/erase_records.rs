@@ -123,6 +123,9 @@ fn it_does_not_say_erased_while_a_record_names_a_graph_or_a_release_has_cut_one_
     let decide = ["--grace", "0s", "--unclear", "erase", "<x:ada>"];
     assert_ends(&cluster, &decide, 0, "They came in night.ttl");
     assert_ends(&cluster, &decide, 0, "purged:");
+    // The answer takes no node that the cluster has already, however that has come in.
+    assert!(!is_saved_anew() && count(&cluster, "canary") == 1);
+    assert_ends(&cluster, &["--grace", "0s", "<x:note>"], 0, "no version has these terms");
     assert_eq!([is_saved_anew(), is_saved_anew()], [true, false]);
     assert_ends(&cluster, &decide, 0, "erased:");
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);

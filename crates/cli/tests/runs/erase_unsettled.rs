@@ -186,3 +186,11 @@ fn the_earlier_releases_of_the_same_night_show_what_is_shared() {
         assert_eq!([send("out?graph=x:registry", ":cem :address :flat ."), ward()], [201, 201]);
     }
 }
+
+#[test]
+fn a_node_that_a_stored_answer_has_taken_stops_the_release_in_which_a_path_begins_at_it() {
+    let cluster = without_ben(&["^:patient"], ":ben :age 1 . :a :b :c .", &["--unclear", "erase"]);
+    release(&cluster, "born?graph=x:ward", ":baby :father :ben ; :age 0 . :a :b :c .");
+    let later = ":baby :age 0 . :visit :patient :baby .";
+    assert_unsettled(&cluster, "seen?graph=x:ward", later, &["--undo '<x:baby>'"]);
+}

@@ -92,11 +92,10 @@ impl Filter {
         let mut by_owner = BTreeMap::<_, BTreeSet<_>>::new();
         for finding in findings {
             let (key, owner) = self.hash_of(finding.owner);
+            let mut marks = Marks::RECORD | Marks::LATER;
+            marks.set(Marks::ERASE_UNCLEAR, finding.is_presumed);
             for term in finding.terms_to_block() {
-                by_owner
-                    .entry((key, owner))
-                    .or_default()
-                    .insert((hash(key, term.as_bytes()), Marks::RECORD | Marks::LATER));
+                by_owner.entry((key, owner)).or_default().insert((hash(key, term.as_bytes()), marks));
             }
         }
         let all = by_owner

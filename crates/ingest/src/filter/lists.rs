@@ -30,7 +30,7 @@ bitflags::bitflags! {
         const ERASED = 4;
         /// The operator has said that what is unclear about it stays.
         const KEEP_UNCLEAR = 8;
-        /// The operator has said that what is unclear about it goes.
+        /// The operator has said that what is unclear about it goes. A record of a release has this if no path has led to it.
         const ERASE_UNCLEAR = 16;
         /// A release has shown it to belong to an erased person, so other graphs may still have its rows.
         const LATER = 32;

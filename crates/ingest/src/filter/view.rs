@@ -110,6 +110,7 @@ impl InScopes<'_> {
                 answer: answers.into_iter().find(|it| said.contains(it.0)).map(|it| it.1),
                 is_person: entry.marks.contains(Marks::BLOCKED),
                 is_settled: entry.marks.contains(Marks::ERASED),
+                is_presumed: entry.marks.contains(Marks::RECORD | Marks::LATER | Marks::ERASE_UNCLEAR),
             })
         });
         entries.collect()

@@ -38,7 +38,8 @@ pub(crate) fn unsettled_refusal(unsettled: &[&Unsettled<'_>], may_see: bool, is_
             ),
         ),
         Doubt::Blocked => (
-            "it is blocked with that term, and now somebody else's path leads to it".to_owned(),
+            "it is blocked with that term, and now somebody else's path leads to it, or begins at it"
+                .to_owned(),
             format!("To let it in, an admin runs {undo} '{node}'`, and to keep it out, {erase}"),
         ),
         Doubt::Shared if Kind::of(term) == Kind::Blank => (

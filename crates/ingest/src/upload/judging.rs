@@ -58,8 +58,6 @@ struct Rounds {
     corrections: Corrections,
     /// The IRIs of the graphs whose head the write replaces.
     replaced: BTreeSet<String>,
-    /// Whether that head has let unsettled nodes in, so that it shows nothing to be somebody else's.
-    is_head_unsettled: bool,
     passes: usize,
     has_ended: bool,
 }
@@ -147,7 +145,6 @@ impl Uploads {
             rounds.corrections = Corrections::of(self, (&catalog, draft), source, &sieve.view.filter).await?;
         }
         rounds.replaced.extend(head.source.graphs_of_quads().chain([source]).filter(|_| *is_whole).cloned());
-        rounds.is_head_unsettled = head.source.traces.unclear_nodes() > 0;
         Ok(rounds)
     }
 }
@@ -165,7 +162,7 @@ impl Rounds {
                 .extend(rows.terms.iter().filter(|it| Kind::of(it) == Kind::Blank).map(<[u8]>::to_vec));
             self.belonging.add(&rows, |graph| {
                 match (is_released || ends_edits) && self.replaced.contains(graph) {
-                    true => (!self.is_head_unsettled).then_some(Origin::Replaced),
+                    true => Some(Origin::Replaced),
                     // A refusal must not tell a confined sender what other graphs have.
                     false => context.writable.has(Some(graph)).then_some(Origin::Beside),
                 }

@@ -221,7 +221,7 @@ impl<'a> Search<'a> {
         let mut listed = Listed { paths: self.known.paths.clone(), ..Listed::default() };
         let mut note = |term: String, owner: &String, is_person, is_settled| {
             let owner = Owner(self.persons.binary_search(&owner).expect("each owner is sought") as u128);
-            let entry = Entry { owner, answer: Some(answer), is_person, is_settled };
+            let entry = Entry { owner, answer: Some(answer), is_person, is_settled, is_presumed: false };
             let entries = listed.entries.entry(term.into_bytes()).or_default();
             // All owners have the signs of steps and keys, and one is enough to tell that those are in use.
             if !entries.contains(&entry) && entries.len() < OWNERS_MAX {

@@ -83,7 +83,13 @@ impl Cluster {
         let paths = PATHS.map(|it| OwningPath::parse(it, |name| Some(format!("x{name}"))).unwrap());
         let mut known = Listed { paths: paths.into(), ..Listed::default() };
         for patient in 0..2 {
-            let entry = Entry { owner: Owner(patient), answer, is_person: false, is_settled: false };
+            let entry = Entry {
+                owner: Owner(patient),
+                answer,
+                is_person: false,
+                is_settled: false,
+                is_presumed: false,
+            };
             let key = Key::EMPTY.with(0, b"<x:number>", format!("\"{patient}\"").as_bytes());
             for key in [Key::sign_of(b"<x:number>"), key, key.end(true)] {
                 known.entries.entry(key.iri().into()).or_default().push(entry);
@@ -146,8 +152,9 @@ impl Cluster {
 
     fn block(&mut self, findings: &[Finding]) {
         let answer = self.known.entries(b"<x:p0>")[0].answer;
-        for finding @ &Finding { owner, is_shared: is_settled, .. } in findings {
-            let entry = Entry { owner, answer, is_person: finding.class == Class::Person, is_settled };
+        for finding @ &Finding { owner, is_shared: is_settled, is_presumed, .. } in findings {
+            let entry =
+                Entry { owner, answer, is_person: finding.class == Class::Person, is_settled, is_presumed };
             finding
                 .terms_to_block()
                 .into_iter()

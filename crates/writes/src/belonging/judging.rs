@@ -48,6 +48,9 @@ impl<'a> Case<'a> {
                 (_, Role::Alias | Role::Taken) => {
                     self.own_life(spread, node, role).map(|it| (Doubt::Shared, it))
                 }
+                (_, Role::Led) if self.presumed.contains(&node) => {
+                    self.own_life(spread, node, role).map(|it| (Doubt::Shared, it))
+                }
                 (_, Role::Below) => {
                     self.graph.at(2, node).find(|it| !spread.goes(it[0])).map(|it| (Doubt::Unclear, it))
                 }
@@ -78,11 +81,15 @@ impl<'a> Case<'a> {
                 _ => Class::Record,
             };
             let (term, is_shared) = (self.graph.text(node), is_shared && self.takes(owner, &Doubt::Shared));
+            let is_presumed = self.asker == Asker::Write
+                && class == Class::Record
+                && matches!(spread.roles(node).next(), Some(Role::Alias | Role::Taken));
             (known.is_none() || settles).then(|| Finding {
                 term,
                 class,
                 owner: self.owners[owner as usize].0,
                 is_shared,
+                is_presumed,
             })
         });
         let mut all = Vec::from_iter(findings);

@@ -64,6 +64,8 @@ pub struct Entry {
     pub is_person: bool,
     /// Whether the operator has seen that somebody else shares it, and has had it erased all the same.
     pub is_settled: bool,
+    /// See [`Finding::is_presumed`].
+    pub is_presumed: bool,
 }
 
 /// What belongs to erased people. [Keys](Key) and [waypoints](waypoint_iri) are records under made-up IRIs.
@@ -131,6 +133,8 @@ pub struct Finding<'a> {
     pub owner: Owner,
     /// Whether somebody else shares it. Only an erasure takes such a node, and its entry is then [settled](Entry::is_settled).
     pub is_shared: bool,
+    /// Whether it is a record that no path has led to, and that no operator has seen. If a path begins at it later, it is in doubt again.
+    pub is_presumed: bool,
 }
 
 impl Finding<'_> {
@@ -151,7 +155,7 @@ pub enum Doubt {
     SameAs,
     /// It is an IRI that has the person's key with this IRI.
     Key(String),
-    /// It is blocked, and now somebody else's path leads to it.
+    /// It is blocked, and now somebody else's path leads to it, or begins at it.
     Blocked,
     /// It would go, but it is somebody else's too.
     Shared,

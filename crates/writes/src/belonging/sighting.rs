@@ -122,7 +122,7 @@ impl<'a, K: Known> Sight<'a, K> {
         })
     }
 
-    /// Whether the `row` of a `step` leads from a known node to a new one, or from a stranger to a known one. If the row `is_stopped`, it
+    /// Whether the `row` of a `step` leads from a known node to a new one, from a stranger to a known one, or begins a path at a presumed record. If the row `is_stopped`, it
     /// cannot be looked at again, so it is also a lead if it could do the former once more is known.
     fn may_lead(&mut self, step: usize, row: [u32; 3], is_stopped: bool) -> bool {
         let own = &self.steps.0[step];
@@ -131,6 +131,12 @@ impl<'a, K: Known> Sight<'a, K> {
             return false;
         }
         let (waypoint, before) = (self.waypoint(step, to), Vec::from_iter(self.steps.before(step)));
+        if before.contains(&None)
+            && self.is_known(from)
+            && self.entries[&from].iter().all(|it| it.is_presumed)
+        {
+            return true;
+        }
         let is_done =
             (!is_open || waypoint.is_some()) && (!is_last || self.is_known(to) || is_literal(self.text(to)));
         if before.iter().any(|it| it.map_or(self.is_person(from), |it| self.waypoint(it, from).is_some())) {

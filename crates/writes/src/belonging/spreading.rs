@@ -50,6 +50,8 @@ pub(super) struct Case<'a> {
     pub owners: Vec<(Owner, Option<Answer>)>,
     /// With whether each is settled.
     pub known: BTreeMap<Holding, bool>,
+    /// The known records that are only [presumed](Entry::is_presumed).
+    pub presumed: HashSet<u32>,
     pub begun: Begun,
     /// What whole keys say, each with its IRI.
     keyed: Vec<(Holding, String)>,
@@ -130,6 +132,11 @@ impl<'a> Case<'a> {
         Self {
             owners: owners.into_iter().collect(),
             known: all,
+            presumed: entries
+                .iter()
+                .filter(|it| it.1.iter().all(|it| it.is_presumed))
+                .map(|it| *it.0)
+                .collect(),
             begun,
             keyed,
             by_predicate,
