@@ -188,13 +188,14 @@ impl History {
 
     /// A source of quads does not own a graph of which purged masks hide all its rows, which is a known issue. So it sends none such.
     fn without_hidden_graphs(&self, rows: Rows) -> Rows {
-        let mut purged = State::default();
-        self.batches
-            .iter()
-            .filter(|it| it.is_final)
-            .flat_map(|it| &it.effects)
-            .for_each(|it| purged.take(it));
-        let shown = BTreeSet::from_iter(rows.iter().filter(|it| !purged.masks(it)).map(|it| it.0));
+        let (mut purged, mut hidden) = (State::default(), Rows::new());
+        // The hash of a mask stays even if a later edit adds the row again.
+        for effect in self.batches.iter().filter(|it| it.is_final).flat_map(|it| &it.effects) {
+            purged.take(effect);
+            hidden.extend(rows.iter().filter(|it| purged.masks(it)));
+            hidden.retain(|row| !matches!(effect, Effect::End(graph) if *graph == row.0));
+        }
+        let shown = BTreeSet::from_iter(rows.difference(&hidden).map(|it| it.0));
         rows.into_iter().filter(|it| shown.contains(&it.0)).collect()
     }
 
