@@ -2,7 +2,7 @@
 """A draft is published with the values of a record that a release has blocked since.
 
 The laboratory's draft has a test's result, and waits for review. The ward's live release books that test on erased Ben, so it is blocked.
-Promised: "an older draft that would bring a blocked triple back gets 409" (reference/erasure.md); new records stay out of other writes (P289); one function judges publications too (issue 85).
+Promised: "an older draft that would bring a blocked triple back gets 409" (reference/erasure.md); new records stay out of other writes (P289); one function judges publications too.
 What happens: `draft publish` exits with 0, and the result is live, while the same row as an edit gets 400.
 Cause: a publication checks a draft again only if the operators' lists have changed (`Filter::short_digest`), which leaves out the lists of releases.
 A withdrawal that brings back an earlier release with such a record passes too.

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""An erased person returns under a new IRI that the same dump equates with them, by a key value that is newer than the erasure.
+"""After Ben's erasure the ward corrects his inverse functional health number. Another source then has it under a new IRI.
 
-The health number is inverse functional. After Ben's erasure the hospital corrects his number, and has a second registration with that number.
-Promised: a new IRI that "has their key" refuses the release (issue 85; reference/erasure.md: "an IRI with the person's value of an inverse functional property"), and the person stays out (P288).
-What happens: `:ben :healthNumber "9"` is dropped, and `:p55` is published with his number, name and diagnosis. Repeating `erase` cannot find it, as the link is gone.
-The same holds for everybody whom 0.6 has erased, even with the old number, although each dump shows the key.
-Cause: writes/belonging/keys.rs knows only the keys that `erase` stored. A stopped row of the person by a predicate that is in keys is no lead.
+Expected: that release is refused, as it is if it has Ben's row itself, or the number that he had when he was erased.
+What happens: the new IRI is published with his number, name and diagnosis. So it is with any number of those whom 0.6 has erased.
+Cause: only `erase` records keys. A release's own key of the person counts in that release alone.
 CONTROL=1: the number is the one that he had when he was erased.
 """
 
@@ -19,12 +17,13 @@ dump = ':ann :healthNumber "2" . :ben :name "Ben" ; :healthNumber "%s" . '
 release(cluster, "ward", dump % 1)
 scene(erase(cluster, "ben").returncode == 0, "erase failed")
 number = 1 if CONTROL else 9
+release(cluster, "ward", dump % number)
 done = cluster.command(
     "ingest",
     "--replace",
     "--graph",
-    H + "ward",
-    turtle(dump % number + f':p55 :name "Ben" ; :healthNumber "{number}" . :v :patient :p55 ; :finding "HIV" .'),
+    H + "lab",
+    turtle(f':p55 :name "Ben" ; :healthNumber "{number}" . :v :patient :p55 ; :finding "HIV" .'),
 )
 scene(done.returncode == 0 or iri("p55") in done.stderr, done.stderr[-300:])
 ok(cluster, "run")

@@ -2,7 +2,7 @@
 """Lifting one person's block lets in the record of another, who is still erased.
 
 Ben and Eve are erased, with `admin owns :address`. A source's patches give first him and then her the address `:home`. Ben's block is lifted.
-Promised: `admin block --undo` "lifts all of that person's and nothing of another's" (issue 85).
+Promised: `admin block --undo` "lifts all of that person's and nothing of another's".
 What happens: the next patch publishes the rows of Eve's address. Her link was dropped, and a source of patches does not send it again.
 Cause: writes/belonging/sighting.rs `may_lead` takes a row for done if its end is known as *anybody's*, so the record gets no entry for its second owner.
 CONTROL=1: both links come in one patch.

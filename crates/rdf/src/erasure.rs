@@ -61,6 +61,11 @@ impl Key {
         Self::EMPTY.then([b"sign", predicate, b""])
     }
 
+    /// What says that any one row with this predicate is a key of its subject.
+    pub fn sign_of_identifying(predicate: &[u8]) -> Self {
+        Self::EMPTY.then([b"identifying", predicate, b""])
+    }
+
     /// The IRI under which the filter has it.
     pub fn iri(self) -> String {
         format!("<urn:tessera:key:{:032x}>", self.0)

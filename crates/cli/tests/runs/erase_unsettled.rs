@@ -67,6 +67,12 @@ fn no_answer_takes_an_iri_that_is_said_to_be_the_person_or_has_their_key() {
         [201, 400]
     );
 
+    assert_unsettled(
+        &cluster,
+        "later?graph=x:lab",
+        ":ben :number 9 . :twin :number 9 .",
+        &["erase '<x:twin>'"],
+    );
     let again = ":new :number 7 . :test :patient :new ; :says 'canary' . :a :b :c .";
     assert_unsettled(&cluster, "again?graph=x:lab", again, &["erase '<x:new>'", "same key"]);
     cluster.tessera(&["admin", "block", "<x:new>"]);

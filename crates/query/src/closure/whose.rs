@@ -62,7 +62,14 @@ pub fn entries_of(Lead { term, kind, .. }: &Lead) -> Vec<String> {
         LeadKind::Waypoint(steps) => [term.as_bytes(), b""].map(|it| waypoint_iri(steps, it)).into(),
         LeadKind::Key(predicate) => {
             let key = Key::EMPTY.with(0, predicate.as_bytes(), term.as_bytes());
-            [Key::sign_of(predicate.as_bytes()), key, key.end(true)].map(Key::iri).into()
+            [
+                Key::sign_of(predicate.as_bytes()),
+                Key::sign_of_identifying(predicate.as_bytes()),
+                key,
+                key.end(true),
+            ]
+            .map(Key::iri)
+            .into()
         }
     }
 }

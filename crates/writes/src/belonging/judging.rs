@@ -181,6 +181,10 @@ impl<'a> Case<'a> {
                 }
             }
         }
+        for &([_, predicate, value], _) in &self.new_keys {
+            wants.add(text(value), Need::SAMPLES);
+            wants.add_claim(text(predicate), text(value));
+        }
         let begun = self
             .begun
             .keys()

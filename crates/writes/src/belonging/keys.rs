@@ -77,6 +77,12 @@ pub(super) fn ended(begun: &Begun, known: &impl Known) -> Vec<(u32, Entry, Strin
     .collect()
 }
 
+/// Whether a person's row with this `predicate` and `value` is a key that is not known yet.
+pub(super) fn is_new_key(known: &impl Known, predicate: &[u8], value: &[u8]) -> bool {
+    let has = |key: Key| !known.entries(key.iri().as_bytes()).is_empty();
+    has(Key::sign_of_identifying(predicate)) && !has(Key::EMPTY.with(0, predicate, value).end(true))
+}
+
 /// The blank nodes that have a whole key in a `chunk`, each with what that says of it.
 pub fn whole_keys(chunk: &Chunk, known: &impl Known) -> Vec<(u32, Entry)> {
     let text = |at: u32| chunk.terms.get(at as usize);

@@ -5,7 +5,7 @@ use hashbrown::{HashMap, HashSet};
 use tessera_rdf::erasure::{Key, leads_to_class};
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind};
 
-use super::keys::begun_keys;
+use super::keys::{begun_keys, is_new_key};
 use super::steps::Steps;
 use super::{Answer, Entry, FIRST, Known, SAME_AS, is_blank, is_literal, stopping_term};
 
@@ -70,6 +70,9 @@ pub fn sight(chunk: &Chunk, known: &impl Known, wanted: impl Fn(Option<u32>) -> 
             || begun.contains_key(&subject)
             || begun.contains_key(&object)
             || (*is_in_keys && sight.is_known(object) && !sight.is_known(subject))
+            || (*is_in_keys
+                && sight.is_person(subject)
+                && is_new_key(known, sight.text(predicate), sight.text(object)))
             || (stop.is_some() && sight.may_be_unclear(row));
         if stop.is_some() && sight.is_claim(row) {
             is_lead[number] = true;

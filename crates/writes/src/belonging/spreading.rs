@@ -6,7 +6,7 @@ use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Kind;
 use tessera_rdf::erasure::{CLASS_SIGNS, leads_to_class};
 
-use super::keys::{Begun, ended, held_keys};
+use super::keys::{Begun, ended, held_keys, is_new_key};
 use super::rows::Graph;
 use super::steps::Steps;
 use super::{Answer, Asker, Doubt, Entry, FIRST, Known, Owner, SAME_AS, is_blank, is_literal};
@@ -53,6 +53,8 @@ pub(super) struct Case<'a> {
     /// The known records that are only [presumed](Entry::is_presumed).
     pub presumed: HashSet<u32>,
     pub begun: Begun,
+    /// The rows by which a write gives a person a further key, each with the number of that owner.
+    pub new_keys: Vec<([u32; 3], u32)>,
     /// What whole keys say, each with its IRI.
     keyed: Vec<(Holding, String)>,
     /// The numbers of the steps of each predicate.
@@ -127,6 +129,10 @@ impl<'a> Case<'a> {
             (holding(node, (!entry.is_person).then_some(Role::Alias), &entry), iri)
         });
         let keyed = keyed.collect();
+        let persons = all.keys().filter(|it| it.1 == Role::Person && asker == Asker::Write);
+        let mut new_keys =
+            Vec::from_iter(persons.flat_map(|it| graph.at(0, it.0).map(move |row| (row, it.2))));
+        new_keys.retain(|(row, _)| is_new_key(known, graph.text(row[1]), graph.text(row[2])));
         // More rows may make a key hold that only points to its node so far.
         begun.extend(super::keys::begun_keys(graph.terms, graph.rows(), known, |_| true));
         Self {
@@ -138,6 +144,7 @@ impl<'a> Case<'a> {
                 .map(|it| *it.0)
                 .collect(),
             begun,
+            new_keys,
             keyed,
             by_predicate,
             graph,
@@ -189,6 +196,16 @@ impl<'a> Case<'a> {
         spread.next.extend(self.known.keys());
         for (holding, iri) in &self.keyed {
             self.reach(&mut spread, barriers, *holding, || (Doubt::Key(iri.clone()), None));
+        }
+        // No operator has seen such a key, so it takes nothing by itself.
+        for &([_, predicate, value], owner) in &self.new_keys {
+            let others =
+                self.graph.at(2, value).filter(|it| it[1] == predicate && !is_blank(self.graph.text(it[0])));
+            for row in others {
+                self.reach(&mut spread, barriers, (row[0], Role::Person, owner), || {
+                    (Doubt::SameAs, Some(row))
+                });
+            }
         }
         self.go_on(&mut spread, barriers);
         self.find_linked(&mut spread);
