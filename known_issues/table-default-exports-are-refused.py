@@ -1,14 +1,12 @@
 #!/usr/bin/env python3
-"""Tables that Spark, DuckDB, PostgreSQL and pandas write with their default settings are refused.
+"""Tables that Spark and DuckDB write with their default settings are refused.
 
 Promised: `map` reads CSV, Parquet, JSON and JSON Lines, and a folder of files. A value is refused if it could mean two things (rml.md).
 Happens, with status 2 each:
 - JSON Lines under the name .json, which is all that Spark's `write.json` and DuckDB's `COPY TO 'x.json'` give: "trailing characters".
   Spark chooses the names of its parts, and the mapping has no way to say that they are lines. (table.rs:Table::read goes by the ending.)
-- A TIMESTAMPTZ in CSV from DuckDB or PostgreSQL, `2024-01-01 08:00:00+00`: "is no xsd:dateTime". (terms.rs:spelling wants +00:00.)
-- A column of dates that pandas has saved as Parquet, where it is a TIMESTAMP at midnight, as xsd:date. (terms.rs:spelling)
 - The column of `partitionBy` or `PARTITION_BY`, which is in the folders' names: "it has no column". (parquet_in.rs:read)
-- Parquet with LZ4: "Disabled feature at compile time". (tables/Cargo.toml) An INTERVAL column panics, and the file is called damaged.
+- Parquet with LZ4: "Disabled feature at compile time". (tables/Cargo.toml)
 """
 
 import duckdb

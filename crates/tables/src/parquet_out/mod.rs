@@ -142,8 +142,8 @@ fn push_quad(columns: &mut Columns<impl Write + Send>, line: &str) -> io::Result
     let value = object.value();
     for column in all {
         // This column is for arithmetic, so it takes the nearest value of any number.
-        let nearest = matches!(value, Value::Exact { .. }) && column.kind == Type::Double;
-        column.push(if nearest { object.text.parse().map_or(Value::Text, Value::Double) } else { value });
+        let nearest = (column.kind == Type::Double).then(|| object.rounded()).flatten();
+        column.push(nearest.map_or(value, Value::Double));
     }
     columns.end_row()
 }

@@ -6,7 +6,7 @@ use oxrdf::vocab::{rdf, xsd};
 use oxsdatatypes::{Boolean, Date, DateTime, DayTimeDuration};
 
 use super::columns::Type;
-use crate::xsd::{INTEGERS, XSD, is_double};
+use crate::xsd::{XSD, integer_range, is_double, is_exact};
 
 /// The most that readers of Parquet take.
 pub const DECIMAL_DIGITS: u32 = 38;
@@ -64,6 +64,13 @@ impl<'a> Cell<'a> {
         })
     }
 
+    /// The nearest double, if it is a decimal or an integer of any length.
+    pub fn rounded(&self) -> Option<f64> {
+        let name = self.datatype?.strip_prefix(XSD)?;
+        let may_be = name == "decimal" || (integer_range(name).is_some() && !self.text.contains('.'));
+        (may_be && is_exact(&self.text)).then(|| self.text.parse().ok())?
+    }
+
     /// Text, unless its datatype allows it and Parquet has the same value.
     pub fn value(&self) -> Value {
         let text = &*self.text;
@@ -86,7 +93,7 @@ impl<'a> Cell<'a> {
                     is_utc,
                 })
             }
-            name => exact(text, true).filter(|_| INTEGERS.contains(&name) && !text.contains('.')),
+            name => exact(text, true).filter(|_| integer_range(name).is_some() && !text.contains('.')),
         };
         value().unwrap_or(Value::Text)
     }

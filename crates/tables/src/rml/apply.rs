@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use super::join::{Joined, Side, add_record};
+use super::join::{FURTHER, Joined, Side, add_record};
 use super::mapping::{Mapping, TriplesMap};
 use super::row::{Row, Texts};
 use super::table::Batch;
 use super::terms::{Expression, Fault, Spare, TermMap, TermType};
 use super::{Error, Result};
+use crate::xsd::plain_number;
 
 const JOINED_PIECE_BYTES: usize = 1 << 20;
 
@@ -101,7 +102,7 @@ impl<'a> Mapper<'a> {
         };
         fill(std::slice::from_ref(&map.subject), subjects, spare)?;
         for (at, join) in mapping.joins.iter().enumerate().filter(|it| it.1.parent == number) {
-            for key in keys(at, &join.parent_keys, row, spare)? {
+            for key in keys((at, Side::Parent), &join.parent_keys, row, spare)? {
                 subjects.iter().for_each(|it| {
                     add_record(&mut mapped.sides[Side::Parent as usize], [&[&key], &[it], &[]])
                 });
@@ -114,7 +115,10 @@ impl<'a> Mapper<'a> {
             if property.graphs.is_empty() {
                 graphs.end();
             }
-            let joins = property.joins.iter().map(|&at| keys(at, &mapping.joins[at].child_keys, row, spare));
+            let joins = property
+                .joins
+                .iter()
+                .map(|&at| keys((at, Side::Child), &mapping.joins[at].child_keys, row, spare));
             let keys = joins.collect::<Result<Vec<_>, _>>()?;
             for (subject, predicate) in
                 subjects.iter().flat_map(|it| predicates.iter().map(move |other| (it, other)))
@@ -141,17 +145,33 @@ impl<'a> Mapper<'a> {
 }
 
 /// One for each choice of a value for each of the `conditions` of a join.
+///
+/// Numbers meet by their value, and texts by their spelling. A number meets the text that spells it plainly, or as its own table does.
 fn keys(
-    join: usize,
+    (join, side): (usize, Side),
     conditions: &[Expression],
     row: &Row,
     [values, _]: &mut Spare,
 ) -> Result<Vec<String>, Fault> {
     conditions.iter().try_fold(vec![join.to_string()], |keys, condition| {
         condition.evaluate(row, TermType::Literal, values)?;
-        let longer =
-            |key: &String| Vec::from_iter(values.iter().map(|it| format!("{key} {} {it}", it.len())));
-        Ok(keys.iter().flat_map(longer).collect())
+        let mut longer = Vec::new();
+        for (at, value) in values.iter().enumerate() {
+            let is_number = matches!(condition.datatype_of(at, row), "double" | "decimal");
+            let may_differ = is_number || (matches!(side, Side::Parent) && value.contains(['.', 'e', 'E']));
+            let plain = may_differ.then(|| plain_number(value)).flatten().filter(|it| it != value);
+            let mut add = |text: &str, is_further: bool| {
+                longer.extend(keys.iter().map(|key| match is_further {
+                    true => format!("{FURTHER}{key} {FURTHER}{} {text}", text.len()),
+                    false => format!("{key} {} {text}", text.len()),
+                }));
+            };
+            add(plain.as_deref().filter(|_| is_number).unwrap_or(value), false);
+            if plain.is_some() {
+                add(value, !is_number || matches!(side, Side::Child));
+            }
+        }
+        Ok(longer)
     })
 }
 

@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 const BUCKETS: usize = 512;
 const PAGE_BYTES: usize = 8 << 10;
 
+/// Begins the further key that a child has for another spelling of its value. It may well find no parent.
+pub const FURTHER: char = '~';
+
 #[derive(Clone, Copy)]
 pub enum Side {
     /// A record is a key, and the text before and after an object.
@@ -89,7 +92,7 @@ impl Joined {
                     None => page.extend(&children.last),
                 }
                 for (_, [key, before, after]) in records_in(&page) {
-                    orphans += u64::from(!subjects.contains_key(key));
+                    orphans += u64::from(!subjects.contains_key(key) && key[0] != FURTHER as u8);
                     subjects
                         .get(key)
                         .into_iter()

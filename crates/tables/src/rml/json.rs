@@ -1,6 +1,7 @@
 //! Reads JSON and JSON Lines. If an iterator begins with plain names and a `[*]`, only one element of that array is held at a time.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::io::BufRead;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use serde_json_path::JsonPath;
 use super::row::Row;
 use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table, TakeBatch};
 use super::{Error, Result, bad};
-use crate::xsd::spelling_of;
+use crate::xsd::{plain_number, spelling_of};
 
 /// The rows of one record are numbered in the bits above those of the record's number.
 const RECORD_BITS: u32 = 40;
@@ -156,8 +157,47 @@ impl<'de> Visitor<'de> for Elements<'_, '_> {
     }
 }
 
+/// The text of each number of a record that has been parsed to a double, by the address of its value.
+type Written<'a> = HashMap<*const Value, &'a str>;
+
+/// Whether it may have a number with more digits than a double keeps, or one that is too small for it.
+fn may_be_rounded(text: &str) -> bool {
+    let mut runs = text.as_bytes().split(|it| !matches!(it, b'0'..=b'9' | b'.' | b'e' | b'E' | b'-'));
+    runs.any(|run| {
+        run.len() > f64::DIGITS as usize
+            || matches!(run, [.., b'e' | b'E', b'-', _, _, _] | [.., b'e' | b'E', b'-', _, _, _, _])
+    })
+}
+
+fn has_double(value: &Value) -> bool {
+    match value {
+        Value::Array(values) => values.iter().any(has_double),
+        Value::Object(members) => members.values().any(has_double),
+        _ => value.is_f64(),
+    }
+}
+
+/// Walks a `value` beside the `text` from which it has been parsed.
+fn note_written<'a>(value: &Value, text: &'a str, written: &mut Written<'a>) -> serde_json::Result<()> {
+    match value {
+        _ if !has_double(value) => {}
+        Value::Array(values) => {
+            for (value, text) in values.iter().zip(serde_json::from_str::<Vec<&RawValue>>(text)?) {
+                note_written(value, text.get(), written)?;
+            }
+        }
+        Value::Object(members) => {
+            for (name, text) in serde_json::from_str::<HashMap<String, &RawValue>>(text)? {
+                members.get(&name).map_or(Ok(()), |value| note_written(value, text.get(), written))?;
+            }
+        }
+        _ => _ = written.insert(value, text.trim()),
+    }
+    Ok(())
+}
+
 impl Records<'_> {
-    fn push(&self, value: &Value, row: &mut Row) -> Result<()> {
+    fn push(&self, value: &Value, written: &Written, row: &mut Row) -> Result<()> {
         let nulls = &self.table.nulls;
         match value {
             Value::Null => {}
@@ -165,18 +205,19 @@ impl Records<'_> {
             Value::Bool(truth) => row.push(&truth.to_string(), "boolean", nulls),
             Value::Number(number) if !number.is_f64() => row.push(&number.to_string(), "integer", nulls),
             Value::Number(number) => {
-                let number = number.as_f64().expect("it is one");
-                let text = spelling_of(number);
-                // The library has rounded it, if it was an integer.
-                if number.abs() >= i64::MAX as f64 && text.find('e') > Some(f64::DIGITS as usize) {
-                    return bad(format!(
-                        "the number {text} is too long to be read exactly. Put it in quotes"
-                    ));
+                let short = spelling_of(number.as_f64().expect("it is one"));
+                match written.get(&std::ptr::from_ref(value)) {
+                    Some(&text) if text != "-0" && !text.contains(['.', 'e', 'E']) => {
+                        row.push(text, "integer", nulls)
+                    }
+                    Some(&text) if plain_number(text) != plain_number(&short) => {
+                        row.push(text, "double", nulls)
+                    }
+                    _ => row.push(&short, "double", nulls),
                 }
-                row.push(&text, "double", nulls);
             }
             Value::Array(values) if self.table.is_older => {
-                values.iter().try_for_each(|it| self.push(it, row))?
+                values.iter().try_for_each(|it| self.push(it, written, row))?
             }
             Value::Array(_) => return bad("it is an array. For its elements, add [*] to the reference"),
             Value::Object(_) => return bad("it is an object, and no value"),
@@ -197,8 +238,11 @@ impl Batch for Records<'_> {
         row: &mut Row,
         take: &mut dyn FnMut(&Row) -> Result<()>,
     ) -> Result<()> {
-        let record: Value =
-            serde_json::from_str(&self.texts[record].1).or_else(|error| bad(error.to_string()))?;
+        let (text, mut written) = (&*self.texts[record].1, Written::new());
+        let record: Value = serde_json::from_str(text).or_else(|error| bad(error.to_string()))?;
+        if has_double(&record) && may_be_rounded(text) {
+            note_written(&record, text, &mut written).or_else(|error| bad(error.to_string()))?;
+        }
         for (within, node) in (0_u64..).zip(self.paths.rows.query(&record)) {
             if within >> (u64::BITS - RECORD_BITS) > 0 {
                 return bad(
@@ -207,7 +251,8 @@ impl Batch for Records<'_> {
             }
             row.begin(within << RECORD_BITS | number);
             for (path, name) in self.paths.references.iter().zip(&self.table.references) {
-                let pushed = path.query(node).into_iter().try_for_each(|value| self.push(value, row));
+                let pushed =
+                    path.query(node).into_iter().try_for_each(|value| self.push(value, &written, row));
                 pushed.map_err(|error| error.at(format_args!("column {name:?}")))?;
                 row.end_reference();
             }

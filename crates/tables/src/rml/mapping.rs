@@ -94,7 +94,10 @@ impl<'a> Reader<'a> {
             let read = reader.triples_map(map).map_err(|error| error.at(reader.nodes[map].0))?;
             reader.mapping.maps.push(read);
         }
-        if reader.nodes.is_empty() { bad("it has no triples map") } else { Ok(reader.mapping) }
+        if reader.nodes.is_empty() {
+            return bad("it has no triples map");
+        }
+        triples.check_all_read().map(|()| reader.mapping)
     }
 
     fn table(&mut self, map: &Term) -> Result<Option<usize>> {
@@ -123,11 +126,11 @@ impl<'a> Reader<'a> {
                 "its source is an archive of files ({other}). Unpack it, or compress the table by itself"
             ));
         }
+        // Columns have only one way to be iterated.
+        let iterator = triples.text(logical, "iterator")?;
         let kind = match triples.choice(logical, "referenceFormulation").ok().map(|it| it.unwrap_or("CSV")) {
             Some("CSV" | "TSV" | "Parquet") => Kind::Columns,
-            Some("JSONPath" | "JSON") => {
-                Kind::Json { iterator: triples.text(logical, "iterator")?.unwrap_or("$").into() }
-            }
+            Some("JSONPath" | "JSON") => Kind::Json { iterator: iterator.unwrap_or("$").into() },
             _ => {
                 return bad(
                     "its referenceFormulation is neither CSV, which is for Parquet too, nor JSONPath",
@@ -169,6 +172,8 @@ impl<'a> Reader<'a> {
 
     fn triples_map(&mut self, map: usize) -> Result<TriplesMap> {
         let (triples, (node, table), subject) = (self.triples, self.nodes[map], self.subject(map)?);
+        // It is in its place even if no term needs it.
+        triples.one(node, "baseIRI")?;
         let (mut properties, mut shared_graphs) = (Vec::new(), Vec::new());
         if let Some(subject) = triples.one(node, "subjectMap")? {
             shared_graphs = self.term_maps(map, subject, ("graph", "graphMap"), Position::Graph)?;
@@ -210,6 +215,9 @@ impl<'a> Reader<'a> {
         let Some(parent) = self.nodes.iter().position(|it| it.0 == node) else {
             return bad(format!("its parent {node} is no triples map"));
         };
+        if triples.choice(object, "termType")? == Some("Literal") {
+            return bad("the subject of a parent is no literal");
+        }
         let mut join = Join { parent, child_keys: Vec::new(), parent_keys: Vec::new() };
         for condition in triples.all(object, "joinCondition") {
             let mut key = |map, name, long_name| match (
@@ -298,6 +306,8 @@ impl<'a> Reader<'a> {
 
     fn expression(&mut self, map: usize, node: &Term) -> Result<Option<Expression>> {
         let triples = self.triples;
+        // Generators give one to keys, languages and datatypes too, which can be of only one type.
+        triples.one(node, "termType")?;
         let reference = triples.text(node, "reference")?.or(triples.text(node, "column")?);
         Ok(Some(match (triples.one(node, "constant")?, reference, triples.text(node, "template")?) {
             (None, None, None) => return Ok(None),

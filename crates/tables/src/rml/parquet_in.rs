@@ -3,8 +3,10 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use chrono::{DateTime, NaiveTime};
-use parquet::basic::{LogicalType, TimeUnit};
+use chrono::{DateTime, NaiveTime, TimeDelta};
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical};
+use parquet::column::reader::{ColumnReaderImpl, get_typed_column_reader};
+use parquet::data_type::{Int96, Int96Type};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
@@ -20,12 +22,55 @@ struct Records<'a> {
     /// The field of each reference.
     columns: Arc<Vec<(usize, Option<LogicalType>)>>,
     rows: Vec<Vec<(String, Field)>>,
+    /// For each row, the timestamps of each field that is stored as INT96.
+    instants: Vec<Vec<(usize, Vec<Int96>)>>,
+    /// Spark's INT96 is in UTC. That of other writers has no zone.
+    is_of_spark: bool,
     /// How many rows of the file come before these.
     before: usize,
 }
 
 fn unreadable(error: ParquetError) -> Error {
     Error::BadInput(error.to_string())
+}
+
+/// Reads a column of INT96 beside the library's rows, which have it only to the millisecond.
+struct Instants {
+    field: usize,
+    column: usize,
+    groups: std::ops::Range<usize>,
+    reader: Option<ColumnReaderImpl<Int96Type>>,
+}
+
+impl Instants {
+    fn of_next_row(&mut self, file: &dyn FileReader) -> Result<(usize, Vec<Int96>), ParquetError> {
+        let (mut values, mut definitions, mut repetitions) = (Vec::new(), Vec::new(), Vec::new());
+        loop {
+            if let Some(reader) = &mut self.reader
+                && reader.read_records(1, Some(&mut definitions), Some(&mut repetitions), &mut values)?.0 > 0
+            {
+                return Ok((self.field, values));
+            }
+            let group = self.groups.next().ok_or_else(|| ParquetError::EOF("a column lacks rows".into()))?;
+            self.reader =
+                Some(get_typed_column_reader(file.get_row_group(group)?.get_column_reader(self.column)?));
+        }
+    }
+}
+
+fn spelling_of_instant(time: &Int96, is_utc: bool) -> Option<String> {
+    const JULIAN_DAY_OF_1970: i64 = 2_440_588;
+    let &[low, high, day] = time.data() else { return None };
+    let midnight = DateTime::from_timestamp((i64::from(day as i32) - JULIAN_DAY_OF_1970) * 86_400, 0)?;
+    let time = midnight.checked_add_signed(TimeDelta::nanoseconds(i64::from(high) << 32 | i64::from(low)))?;
+    Some(format!("{:?}{}", time.naive_utc(), if is_utc { "Z" } else { "" }))
+}
+
+fn is_value_or_list(field: &Field) -> bool {
+    match field {
+        Field::ListInternal(list) => list.elements().iter().all(is_value_or_list),
+        _ => !matches!(field, Field::Group(_) | Field::MapInternal(_)),
+    }
 }
 
 pub fn read<'a>(table: &'a Table, file: File, take: TakeBatch<'_, 'a>) -> Result<()> {
@@ -53,15 +98,36 @@ pub fn read<'a>(table: &'a Table, file: File, take: TakeBatch<'_, 'a>) -> Result
         )),
     };
     let columns = Arc::new(table.references.iter().map(column).collect::<Result<Vec<_>>>()?);
+    let (about, mut instants) = (reader.metadata().file_metadata(), Vec::new());
+    for (column, leaf) in about.schema_descr().columns().iter().enumerate() {
+        let name = &leaf.path().parts()[0];
+        let Some(field) = fields.iter().position(|it| it.name() == name) else { continue };
+        if leaf.converted_type() == ConvertedType::INTERVAL {
+            return bad(format!("its column {name:?} is an INTERVAL. Save it as text"));
+        } else if leaf.physical_type() == Physical::INT96 {
+            instants.push(Instants { field, column, groups: 0..reader.num_row_groups(), reader: None });
+        }
+    }
+    let is_of_spark =
+        about.key_value_metadata().into_iter().flatten().any(|it| it.key.starts_with("org.apache.spark."));
     let projection =
         Type::group_type_builder(schema.name()).with_fields(fields).build().map_err(unreadable)?;
-    let new = |before| Records { table, columns: columns.clone(), rows: Vec::new(), before };
+    let new = |before| Records {
+        table,
+        columns: columns.clone(),
+        rows: Vec::new(),
+        instants: Vec::new(),
+        is_of_spark,
+        before,
+    };
     let (mut batch, mut bytes) = (new(0), 0);
     for (count, row) in (1..).zip(reader.get_row_iter(Some(projection)).map_err(unreadable)?) {
         let row = row.map_err(unreadable)?.into_columns();
         bytes +=
             row.iter().map(|it| if let Field::Str(text) = &it.1 { text.len() } else { 0 }).sum::<usize>();
         batch.rows.push(row);
+        let exact = instants.iter_mut().map(|it| it.of_next_row(&reader));
+        batch.instants.push(exact.collect::<Result<_, _>>().map_err(unreadable)?);
         if batch.rows.len() >= BATCH_ROWS || bytes >= BATCH_BYTES {
             bytes = 0;
             if !take(Box::new(std::mem::replace(&mut batch, new(count)))) {
@@ -98,6 +164,15 @@ fn push(field: &Field, logical: Option<&LogicalType>, nulls: &[String], row: &mu
         (Field::Float(number), _) => (Some(spelling_of(number)), "double"),
         (Field::Double(number), _) => (Some(spelling_of(number)), "double"),
         (Field::Decimal(_), _) => (Some(field.to_string().trim_end_matches('.').into()), "decimal"),
+        (Field::Bytes(bytes), Some(LogicalType::Uuid)) => {
+            let dash = |at| if [4, 6, 8, 10].contains(&at) { "-" } else { "" };
+            (
+                Some(
+                    bytes.data().iter().enumerate().map(|(at, it)| format!("{}{it:02x}", dash(at))).collect(),
+                ),
+                "",
+            )
+        }
         (Field::Bytes(bytes), _) => {
             (Some(bytes.data().iter().map(|it| format!("{it:02X}")).collect()), "hexBinary")
         }
@@ -115,7 +190,10 @@ fn push(field: &Field, logical: Option<&LogicalType>, nulls: &[String], row: &mu
         (Field::TimeMillis(time), _) => time_of_day(i64::from(*time) * 1_000_000),
         (Field::TimeMicros(time), _) => time_of_day(time.saturating_mul(1000)),
         (Field::Long(time), Some(LogicalType::Time(_))) => time_of_day(*time),
-        _ => (Some(field.to_string()), "integer"),
+        (Field::Byte(_) | Field::Short(_) | Field::Int(_) | Field::Long(_), _)
+        | (Field::UByte(_) | Field::UShort(_) | Field::UInt(_) | Field::ULong(_), _) => {
+            (Some(field.to_string()), "integer")
+        }
     };
     let Some(text) = text else { return bad(format!("it is out of the range of a {datatype}")) };
     row.push(&text, datatype, nulls);
@@ -136,7 +214,21 @@ impl Batch for Records<'_> {
     ) -> Result<()> {
         row.begin(number);
         for ((at, logical), name) in self.columns.iter().zip(&self.table.references) {
-            let pushed = push(&self.rows[record][*at].1, logical.as_ref(), &self.table.nulls, row);
+            let (field, nulls) = (&self.rows[record][*at].1, &self.table.nulls);
+            let pushed = match self.instants[record].iter().find(|it| it.0 == *at && is_value_or_list(field))
+            {
+                Some((_, times)) => times.iter().try_for_each(|time| {
+                    let text = spelling_of_instant(time, self.is_of_spark);
+                    text.map_or_else(
+                        || bad("it is out of the range of a dateTime"),
+                        |it| {
+                            row.push(&it, "dateTime", nulls);
+                            Ok(())
+                        },
+                    )
+                }),
+                None => push(field, logical.as_ref(), nulls, row),
+            };
             pushed.map_err(|error| error.at(format_args!("column {name:?}")))?;
             row.end_reference();
         }

@@ -4,11 +4,14 @@ use std::borrow::Cow;
 use std::fmt::Write;
 
 use oxrdf::{Literal, LiteralRef, NamedNodeRef};
-use oxsdatatypes::{Date, DateTime, Time};
+use oxsdatatypes::{
+    Date, DateTime, DayTimeDuration, Duration, GDay, GMonth, GMonthDay, GYear, GYearMonth, Time,
+    YearMonthDuration,
+};
 
 use super::row::{Row, Texts};
 use super::{Result, bad};
-use crate::xsd::{INTEGERS, XSD, is_double, is_exact};
+use crate::xsd::{XSD, integer_range, is_double, is_exact, is_integer_in, plain_number};
 
 /// The most strings that one template may give for one row.
 const CHOICES_MAX: usize = 1 << 20;
@@ -103,6 +106,11 @@ impl Expression {
         Ok(())
     }
 
+    /// The datatype that one of its strings has by itself, as [`Row::datatypes`] names it.
+    pub fn datatype_of(&self, position: usize, row: &Row) -> &'static str {
+        if let Self::Reference(it) = self { row.datatypes[row.of(*it).start + position] } else { "" }
+    }
+
     fn fault(&self, message: String) -> Fault {
         let first = |parts: &[Part]| {
             parts.iter().find_map(|it| if let Part::Reference(it) = it { Some(*it) } else { None })
@@ -159,32 +167,56 @@ fn check_language(tag: &str) -> Result<(), String> {
     checked.map(drop).map_err(|_| format!("{tag:.200?} is no language tag"))
 }
 
+/// With a `T`, and with the minutes of its zone, which SQL leaves out.
+fn date_time(text: &str) -> Option<(String, DateTime)> {
+    let text = text.replacen(' ', "T", 1);
+    let has_short_zone = matches!(text.as_bytes(), [.., b'+' | b'-', _, _]);
+    let text = if has_short_zone { text + ":00" } else { text };
+    text.parse().ok().map(|time| (text, time))
+}
+
 /// The spelling that XML Schema has for a `value` of this datatype, if there can be no doubt about it.
-fn spelling<'a>(value: &'a str, datatype: &str) -> Result<Cow<'a, str>, String> {
+/// A value whose `own` datatype is known leaves less doubt than text, in which `1.000` may be a thousand, and `1.2E+11` what a spreadsheet has rounded.
+fn spelling<'a>(value: &'a str, own: &str, datatype: &str) -> Result<Cow<'a, str>, String> {
     let (Some(name), text) = (datatype.strip_prefix(XSD), value.trim()) else { return Ok(value.into()) };
     let checked = |is_valid: bool| is_valid.then_some(Cow::from(text));
+    let by_value =
+        || matches!(own, "double" | "decimal").then(|| plain_number(text)).flatten().map(Cow::from);
+    // pandas writes so the integers of a column that has gaps.
+    let whole = || by_value().unwrap_or(text.strip_suffix(".0").unwrap_or(text).into());
     let spelt = match name {
-        "decimal" => checked(is_exact(text)),
+        "decimal" => checked(is_exact(text)).or_else(by_value),
         "double" | "float" => checked(is_double(text)),
         "boolean" => {
             ["true", "false", "1", "0"].into_iter().find(|it| it.eq_ignore_ascii_case(text)).map(Cow::from)
         }
+        // pandas has no type for dates.
+        "date" if own == "dateTime" => text.strip_suffix("T00:00:00").map(Cow::from),
         "date" => checked(text.parse::<Date>().is_ok()),
         "time" => checked(text.parse::<Time>().is_ok()),
-        "dateTime" => {
-            Some(text.replacen(' ', "T", 1)).filter(|it| it.parse::<DateTime>().is_ok()).map(Cow::from)
+        "dateTime" => date_time(text).map(|it| it.0.into()),
+        "dateTimeStamp" => {
+            date_time(text).filter(|it| it.1.timezone_offset().is_some()).map(|it| it.0.into())
         }
-        // pandas writes so the integers of a column that has gaps.
-        _ if INTEGERS.contains(&name) => Some(text.strip_suffix(".0").unwrap_or(text))
-            .filter(|it| is_exact(it) && !it.contains('.'))
-            .map(Cow::from),
+        "gYear" => Some(whole()).filter(|it| it.parse::<GYear>().is_ok()),
+        "gYearMonth" => checked(text.parse::<GYearMonth>().is_ok()),
+        "gMonth" => checked(text.parse::<GMonth>().is_ok()),
+        "gMonthDay" => checked(text.parse::<GMonthDay>().is_ok()),
+        "gDay" => checked(text.parse::<GDay>().is_ok()),
+        "duration" => checked(text.parse::<Duration>().is_ok()),
+        "dayTimeDuration" => checked(text.parse::<DayTimeDuration>().is_ok()),
+        "yearMonthDuration" => checked(text.parse::<YearMonthDuration>().is_ok()),
+        _ if let Some(range) = integer_range(name) => Some(whole()).filter(|it| is_integer_in(it, &range)),
         _ => Some(value.into()),
     };
     spelt.ok_or_else(|| {
         let advice = match name {
             _ if text.is_empty() => "If it means that there is no value, give its source rml:null \"\"",
             "date" | "dateTime" | "time" => "Save dates as 2024-12-31, and times as 23:59:59",
+            "dateTimeStamp" => "Save it with its zone, as 2024-12-31T23:59:59Z",
             "boolean" => "Save it as true or false",
+            _ if name.starts_with('g') || name.ends_with("uration") => "Save it as XML Schema spells that datatype",
+            _ if is_exact(text) => "Give it a datatype that has this number",
             _ => "Save numbers as 1234.5. A word that means that there is no value is an rml:null of its source",
         };
         format!("{value:.200?} is no xsd:{name}. {advice}")
@@ -273,7 +305,9 @@ impl TermMap {
             }
             Self::Literal { expression, suffix } => {
                 expression.evaluate(row, TermType::Literal, values)?;
-                values.iter().try_for_each(|value| suffix.add_to(out, (expression, value), row, others))?;
+                for (at, value) in values.iter().enumerate() {
+                    suffix.add_to(out, (expression, value, expression.datatype_of(at, row)), row, others)?;
+                }
             }
         }
         Ok(())
@@ -284,7 +318,7 @@ impl Suffix {
     fn add_to(
         &self,
         out: &mut Texts,
-        (origin, value): (&Expression, &str),
+        (origin, value, own): (&Expression, &str, &str),
         row: &Row,
         spare: &mut Texts,
     ) -> Result<(), Fault> {
@@ -305,7 +339,7 @@ impl Suffix {
                     let iri = if is_checked { Ok(iri.into()) } else { absolute(iri, base.as_deref()) };
                     let iri = iri.map_err(|why| datatypes.fault(why))?;
                     push_literal(
-                        &spelling(value, &iri).map_err(|why| origin.fault(why))?,
+                        &spelling(value, own, &iri).map_err(|why| origin.fault(why))?,
                         ["^^<", &iri, ">"],
                         out,
                     );

@@ -45,7 +45,7 @@ fn people(name: &str, content: &[u8]) -> Result<String, String> {
     }
 }
 
-fn parquet(answer: &str) -> Vec<u8> {
+pub fn parquet(answer: &str) -> Vec<u8> {
     let mut writer = ParquetWriter::new(Rows::Solutions, Vec::new()).unwrap();
     writer.write_all(answer.replace("^^<", &format!("^^<{XSD}")).as_bytes()).unwrap();
     writer.finish().unwrap()
@@ -98,7 +98,7 @@ fn an_error_names_the_file_the_row_and_the_column() {
         ("a.csv", b"", "it is empty"),
         ("a.csv.zst", &cut[..cut.len() - 2], "cut short"),
         ("a.json", br#"{"all": {"people": [{"id": 1}, {"id": 2"#, "a.json: EOF"),
-        ("a.jsonl", b"{}\n{\"id\": 123456789012345678901234}", "line 2: column \"id\": the number"),
+        ("a.jsonl", b"{}\n{\"id\": {}}", "line 2: column \"id\": it is an object"),
         (
             "a.parquet",
             &parquet("?id\t?name\t?weight\n1\t\t1\n2\t\t\"x\"\n"),

@@ -61,3 +61,9 @@ fn a_quad_keeps_its_terms_whole() {
         ]
     );
 }
+
+#[test]
+fn a_decimal_of_any_length_has_a_number() {
+    let text = format!("<x:s> <x:p> \"0.5{}1\"^^<{XSD}decimal> .\n", "0".repeat(50));
+    assert!(read_back(Rows::Quads, &text)[0].ends_with("null 0.5 null null null null"));
+}
