@@ -36,7 +36,7 @@ A structure to which nothing links has no anchor. All its IRIs together (`a :Sam
 
 **Retiring after a purge** is a withdrawal again. The first try at that (984c7148) passed the guards, since they went by erased rows. They now go by the graphs of the hashed masks too. A cleaned closure keeps the stamps beneath a row that was deleted and added again, which the batches lose. The purge notes such an edit, and retiring it rebuilds the closure.
 
-**Reasons** stay, unless the correction has a row about an erased node, or the reason has the words of an erased value or a blocked term. That errs towards erasing: a reason with the word "enrolled" goes if the erased person had that status.
+**Reasons** outlive a plain purge, but no erasure. At first only those went that had a row about an erased node, or the words of an erased value. That [leaked](bugs/erase-keeps-reason-of-person-whom-source-has-dropped.md).
 
 ## What the tests found
 - The model test fails on 0.6 at its second release. Here it first failed for a structure that the source had replaced by the curator's value, and then sent in its old form again: that looked like the end of a gap. The structures that have come and gone at the anchor now count too.
@@ -56,5 +56,6 @@ A structure to which nothing links has no anchor. All its IRIs together (`a :Sam
 - The corrections that 0.6 saved have no hooks, nor have edits of over 50,000 rows of blank nodes. They are judged by the masked row alone, as before, but without the limit.
 - An edit whose structure is in no closure yet is remembered only as that leaves the head.
 - After a purge, a retired correction's deleted rows return only with the next release.
+- If the source has dropped a person before her erasure, the slots and hooks of her corrections stay. They have the hash of her IRI, without a key.
 - A purge goes by the latest version. A conflict that only a waiting release has brought, by dropping an added row, is lost.
 - If the link to a structure is masked and purged, and only added rows name that structure, it looks absent.

@@ -161,7 +161,7 @@ paths:
                     graphs: { type: array, items: { type: string }, description: The IRIs of the graphs that it owns. }
                     head: { $ref: "#/components/schemas/ListedBatch" }
                     unclear: { type: integer, description: How many nodes of the head have lost only their links to a blocked term. }
-                    mixed: { type: boolean, description: "Whether the head may differ from its release, because an earlier one was lost, a restore has put another between, or another source has shown records of an erased person. The next release is then compared even if its files are the same." }
+                    mixed: { type: boolean, description: "Whether the head may differ from its release, because an earlier one was lost, a restore has put another between, another source has shown records of an erased person, or a purged correction of it is retired. The next release is then compared even if its files are the same." }
                     older_files: { $ref: "#/components/schemas/Names", description: "The plain files that tessera 0.5 or earlier added after the release. They count as edits. Not with `graph`." }
                     is_overdue: { type: boolean, description: Whether the head is older than is expected. }
                     corrections: { oneOf: [$ref: "#/components/schemas/StateCounts", type: "null"] }

@@ -20,7 +20,7 @@ pub enum Notes {
         slots: Vec<Slot>,
         /// What had brought its rows into conflict, in order.
         facts: Vec<u64>,
-        /// Whether no erasure has touched it or its reason.
+        /// Whether no erasure has touched it, or come since its reason was given.
         keeps_reason: bool,
         /// Whether the closure that the purge leaves can take it out again, or else must be rebuilt for that.
         is_separable: bool,

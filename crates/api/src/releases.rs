@@ -154,8 +154,8 @@ pub struct ListedSource {
     /// How many nodes of that release have lost only their links to a blocked term.
     #[serde(default)]
     pub unclear: u64,
-    /// Whether the head may not have the rows of its release, because an earlier one is missing or has come between, or because
-    /// another source has shown records of an erased person.
+    /// Whether the head may not have the rows of its release, because an earlier one is missing or has come between, because
+    /// another source has shown records of an erased person, or because a purged correction of it is retired.
     #[serde(default)]
     pub mixed: bool,
     /// Whether its head is older than [is expected](crate::Expectation).

@@ -71,6 +71,7 @@ pub(crate) async fn list(
     let drift = filter.drift(draft.name());
     // A confined caller must not be told what the releases of hidden graphs have shown.
     let is_in_doubt = caller.is_confined() && (!filter.is_empty() || drift != 0);
+    let mut retired = None;
     for head in heads {
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
@@ -81,11 +82,18 @@ pub(crate) async fn list(
                 None => vec![head.graph.clone()],
             };
             let named = Some(&*head.source).filter(|it| *it != UNNAMED_GRAPH);
+            // No withdrawal brings back what a purge has erased, or what the head has lost to a purged mask as it came in.
+            let may_lack_masked_rows = batch.purged_in().is_some()
+                || batch.source.traces.filtered.as_ref().is_some_and(|it| it.masked > 0);
+            if may_lack_masked_rows && retired.is_none() {
+                retired = Some(with_retired_masks(&uploads, &view, &draft, &sources).boxed().await?);
+            }
             let mut release = found.listed(&head.batch, batch);
             let filtered = batch.source.traces.filtered.as_ref().filter(|it| it.triples > it.masked);
             release.batch.left_out = filtered.map(ToString::to_string);
             listed.push(ListedSource {
                 mixed: is_in_doubt
+                    || (may_lack_masked_rows && retired.as_ref().is_some_and(|it| it.contains(&head.source)))
                     || batch.source.traces.filter_drift != drift
                     || !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?)
                     || (batch.source.released_graphs().is_some()
@@ -104,6 +112,24 @@ pub(crate) async fn list(
     }
     listed.sort_by(|one, other| one.source.cmp(&other.source));
     Ok(Json(listed))
+}
+
+/// The IRIs of the `sources` that had a purged mask whose correction is withdrawn, live or in the `draft`.
+async fn with_retired_masks(
+    uploads: &Uploads,
+    view: &Arc<Catalog>,
+    draft: &InDraft,
+    sources: &Sources,
+) -> Result<BTreeSet<String>, Problem> {
+    let own = draft.name().and_then(|name| view.drafts.open().get(name));
+    let in_draft = BTreeSet::from_iter(own.into_iter().flat_map(|it| it.contents().withdrawn));
+    let (mut pages, mut found) = (uploads.node.pages(view.clone(), 0), BTreeSet::new());
+    while let Some(page) = pages.next().await? {
+        let withdrawn = page.iter().filter(|(id, it)| it.withdrawn.is_some() || in_draft.contains(id));
+        let masks = withdrawn.flat_map(|(_, it)| &it.source.traces.masks).filter(|it| it.count() > 0);
+        found.extend(masks.filter_map(|it| sources.corrected_source(it.graph)).map(str::to_owned));
+    }
+    Ok(found)
 }
 
 /// The releases that wait for senders, as far as the caller would know of them once they are saved.

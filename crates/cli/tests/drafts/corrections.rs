@@ -113,7 +113,7 @@ fn a_masked_row_that_is_back_in_a_changed_structure_is_a_conflict() {
 }
 
 #[test]
-fn a_reason_outlives_backups_and_purges_until_an_erasure_touches_it() {
+fn a_reason_outlives_backups_and_purges_until_an_erasure() {
     let (old, site, reason) = (Site::start(1), Site::start(1), "Form 12: 100% sure, Åse");
     old.hand_in("", ":ann :age 7 . :ben :name 'Lindqvist' . :cy :age 3 ; :knows :ben .");
     old.tessera(&["update", "--id", "age", "--reason", reason, &format!("{}{FIX}", crate::PREFIXES)]);
@@ -138,10 +138,47 @@ fn a_reason_outlives_backups_and_purges_until_an_erasure_touches_it() {
     site.ok("admin purge", "");
     assert_eq!(reasons(), [reason, "LINDQVIST's", "Secretive", "Typo", "see(x:ben)"]);
     site.ok("erase --yes --grace 0s --unclear keep", "<x:ben>");
-    assert_eq!(reasons(), [reason, "-", "-", "Typo", "-"]);
+    assert_eq!(reasons(), ["-"; 5]);
     for text in ["LINDQVIST", "Secretive", "x:ben"] {
         assert_eq!(site.on_disk(text), [] as [std::path::PathBuf; 0]);
     }
+}
+
+#[test]
+fn an_erasure_takes_the_earlier_reasons_even_if_it_finds_no_row() {
+    let site = Site::start(1);
+    site.hand_in("", ":ann :age 7 . :ben :name 'Lindqvist' ; :has :flu .");
+    site.update("--id own --reason Negative", "DELETE DATA { GRAPH :lab { :ben :has :flu } }");
+    site.update("--id other --reason Lindqvist", FIX);
+    site.ok("admin purge", "");
+    site.hand_in("", ":ann :age 7 .");
+    site.ok("erase --yes --grace 0s --unclear keep", "<x:ben>");
+    for text in ["Negative", "Lindqvist"] {
+        assert_eq!(site.on_disk(text), [] as [std::path::PathBuf; 0]);
+    }
+    site.update("--id later --reason Typo", "INSERT DATA { GRAPH :lab { :cy :age 4 } }");
+    site.ok("admin purge", "");
+    let all = site.corrections("");
+    assert_eq!(Vec::from_iter(all.iter().filter_map(|it| it["reason"].as_str())), ["Typo"]);
+}
+
+#[test]
+fn an_unchanged_file_brings_back_what_a_retired_purged_correction_had_deleted() {
+    let (site, rows) = (Site::sealing(1), ":ann :age 7 . :ben :age 1 . :cy :age 2 .");
+    site.hand_in("", rows);
+    site.update("--id age", FIX);
+    site.update("--id ben", "DELETE DATA { GRAPH :lab { :ben :age 1 } }");
+    site.update("--id cy", "DELETE DATA { GRAPH :lab { :cy :age 2 } }");
+    site.ok("admin purge", "");
+    site.ok("corrections retire age", "");
+    site.ok("admin purge", "");
+    site.hand_in("", rows);
+    assert_eq!(site.select("", "[] :age ?x"), "7");
+    // This head has lost its rows as it came in.
+    site.ok("corrections retire ben --draft night", "");
+    site.hand_in("--draft night", rows);
+    site.ok("draft publish night", "");
+    assert_eq!(site.select("", "[] :age ?x"), "1 7");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Random histories of releases and corrections, of named rows and of blank structures. `TESSERA_SEEDS=FROM..TO` chooses the seeds.
 //!
 //! The model knows only the heads and the corrections. So strangers with the same values, a purge, an erasure of somebody else,
-//! a fold and a rebuild must change no state, no reason and no value.
+//! a fold and a rebuild must change no state and no value. Only an erasure takes reasons, and it takes all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,7 @@ type Head = [Option<u8>; PATIENTS];
 
 struct Correction {
     id: String,
+    reason: String,
     masked: u8,
     /// Whether it also adds [`RIGHT`].
     adds: bool,
@@ -167,10 +168,11 @@ impl History {
         let id = format!("fix-{}", self.sent);
         let text =
             format!("WITH :lab DELETE {{ {place} {masked} }} INSERT {{ {added} }} WHERE {{ {pattern} }}");
-        self.site.update(&format!("--id {id} --reason because-{id}"), &text);
+        let reason = format!("because-{id}");
+        self.site.update(&format!("--id {id} --reason {reason}"), &text);
         self.model
             .corrections
-            .insert(patient, Correction { id, masked, adds, head: self.model.heads.len() - 1 });
+            .insert(patient, Correction { id, reason, masked, adds, head: self.model.heads.len() - 1 });
     }
 
     /// What a purge has erased comes back only with the next release.
@@ -200,6 +202,7 @@ impl History {
     fn erase(&mut self) {
         (self.erased, self.to_withdraw) = (self.erased + 1, None);
         self.site.ok("erase --yes --grace 0s", &format!("<x:donor{}>", self.erased));
+        self.model.corrections.values_mut().for_each(|it| it.reason = "-".into());
     }
 
     fn rebuild(&mut self) {
@@ -226,7 +229,7 @@ impl History {
         };
         let own = self.model.corrections.iter();
         let expected =
-            own.map(|(patient, it)| format!("{} {} because-{}", it.id, self.model.state(*patient), it.id));
+            own.map(|(patient, it)| format!("{} {} {}", it.id, self.model.state(*patient), it.reason));
         let heads = &self.model.heads;
         assert_eq!(
             BTreeSet::from_iter(listed.iter().map(line)),

@@ -117,8 +117,7 @@ pub(crate) async fn notes(
                 continue;
             }
             let facts = Vec::from_iter(BTreeSet::from_iter(facts.into_iter().chain(traces.facts().copied())));
-            let keeps_reason =
-                !is_touched && traces.reason.as_ref().is_some_and(|it| !erased.is_in(it, &filter));
+            let keeps_reason = !is_touched && erased.spares_reason(traces, &filter);
             // The closure keeps the stamps of the rows beneath one that was deleted and added again, but the batches lose those rows.
             // And a draft that has withdrawn it counts on the masked rows to come back.
             let is_separable = (batch.purged_in().is_none() || traces.is_separable())

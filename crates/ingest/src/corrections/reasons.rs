@@ -1,17 +1,15 @@
-//! Tells which corrections an erasure has touched. A reason is free text, so it goes if its correction has a row about what is erased,
-//! or if it has the words of an erased value or a blocked term.
+//! Tells which reasons a purge may spare. A reason is free text, and the values of an erased person may have left the batches long ago.
+//! So none outlives an erasure that has come since it was given, nor one whose correction or text has a blocked term.
 
 use std::collections::HashSet;
 
+use tessera_api::Traces;
 use tessera_rdf::{Chunk, term_hash};
 
 use crate::Filter;
 
-/// A longer value is known by its first words.
+/// The most that a blocked term is taken to have.
 const WORDS_MAX: usize = 8;
-/// Shorter texts, and numbers with fewer digits, name nobody.
-const LETTERS_MIN: usize = 3;
-const DIGITS_MIN: usize = 5;
 
 /// What the erasures since the last purge have deleted, as hashes.
 #[derive(Default)]
@@ -19,12 +17,7 @@ pub(crate) struct Erased {
     /// The blocked terms among their rows.
     pub blocked: HashSet<u64>,
     labels: HashSet<u64>,
-    /// Of the words of their values, and of the ends of the blocked IRIs.
-    phrases: HashSet<u64>,
-}
-
-fn words(text: &str) -> Vec<String> {
-    text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).map(str::to_lowercase).collect()
+    has_rows: bool,
 }
 
 /// All stretches of up to [`WORDS_MAX`] of some `words`.
@@ -35,22 +28,10 @@ fn phrases<T: std::borrow::Borrow<str>>(words: &[T]) -> impl Iterator<Item = Str
 impl Erased {
     /// Takes in a `chunk` of an erasure.
     pub fn take(&mut self, chunk: &Chunk, filter: &Filter) {
+        self.has_rows = true;
         for term in chunk.terms.iter() {
-            let (text, is_blocked) = (String::from_utf8_lossy(term), !filter.marks(term).is_empty());
-            self.blocked.extend(is_blocked.then(|| term_hash(term)));
+            self.blocked.extend((!filter.marks(term).is_empty()).then(|| term_hash(term)));
             self.labels.extend(term.starts_with(b"_").then(|| term_hash(term)));
-            let name = match text.strip_prefix('"').and_then(|it| it.rsplit_once('"')) {
-                Some((value, _)) => value.replace("\\n", " "),
-                None if is_blocked => {
-                    text.trim_end_matches(['>', '/']).rsplit(['/', '#', ':']).next().unwrap_or("").into()
-                }
-                None => continue,
-            };
-            let mut words = words(&name);
-            words.truncate(WORDS_MAX);
-            let phrase = words.join(" ");
-            let least = if phrase.contains(char::is_alphabetic) { LETTERS_MIN } else { DIGITS_MIN };
-            self.phrases.extend((is_blocked || phrase.len() >= least).then(|| term_hash(phrase.as_bytes())));
         }
     }
 
@@ -64,14 +45,17 @@ impl Erased {
         chunk.terms.iter().any(|term| self.has(term_hash(term)) || !filter.marks(term).is_empty())
     }
 
-    pub fn is_in(&self, reason: &str, filter: &Filter) -> bool {
+    /// Whether a record with these `traces` has a reason that may stay. An erasure that finds no row to delete still changes the `filter`.
+    pub fn spares_reason(&self, traces: &Traces, filter: &Filter) -> bool {
+        let Some(reason) = &traces.reason else { return false };
         let is_blocked = |phrase: String| {
             let bare = phrase.trim_matches(|it: char| !it.is_alphanumeric() && it != '/');
             let spellings =
                 [bare, bare.trim_end_matches("'s")].map(|it| [format!("<{it}>"), format!("\"{it}\"")]);
             spellings.as_flattened().iter().any(|it| !filter.marks(it.as_bytes()).is_empty())
         };
-        phrases(&words(reason)).any(|it| self.phrases.contains(&term_hash(it.as_bytes())))
-            || (!filter.is_empty() && phrases(&Vec::from_iter(reason.split_whitespace())).any(is_blocked))
+        !self.has_rows
+            && traces.blocked_digest == filter.short_digest()
+            && (filter.is_empty() || !phrases(&Vec::from_iter(reason.split_whitespace())).any(is_blocked))
     }
 }
