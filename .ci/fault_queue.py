@@ -25,7 +25,6 @@ BY_CHANCE = (
     "leader-is-deposed-by-an-upload-to-it",
     "proxy-timeout-stops-release-and-erasure-for-good",
     "threads-limit-ends-the-node",
-    "update-beside-purge-gets-410",
 )
 
 

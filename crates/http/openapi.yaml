@@ -964,7 +964,7 @@ paths:
         "200": { $ref: "#/components/responses/Grants" }
         default: { $ref: "#/components/responses/Problem" }
   /admin/grants/{name}:
-    parameters: [$ref: "#/components/parameters/Name"]
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/SentName"]
     put:
       summary: Say what a group may do, in the place of its earlier grant
       security: [token: [admin]]
@@ -990,7 +990,7 @@ paths:
         "200": { $ref: "#/components/responses/Revoked" }
         default: { $ref: "#/components/responses/Problem" }
   /admin/revoked/{name}:
-    parameters: [$ref: "#/components/parameters/Name"]
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/SentName"]
     put:
       summary: Refuse every token of this name
       security: [token: [admin]]
@@ -1371,6 +1371,11 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, bearerFormat: JWT }
   parameters:
+    SentName:
+      name: sent-name
+      in: query
+      description: The name once more. If a proxy has changed the one in the path, the request gets 400.
+      schema: { type: string }
     Batch: { name: id, in: path, required: true, schema: { type: string, maxLength: 255 } }
     Node: { name: node, in: path, required: true, schema: { type: integer }, description: Its id in the status. }
     Version: { name: version, in: path, required: true, schema: { type: integer } }

@@ -1506,3 +1506,37 @@ fn small_batches_are_saved_during_a_large_third_changeset_and_the_attempt_still_
     assert_eq!(try_to_save(&mut catalog, 1), Err(Refusal::Sealed));
     assert_eq!(next(&mut catalog, 6), Ok(Outcome::Changeset(false)));
 }
+
+#[test]
+fn a_node_that_is_gone_is_not_removed_while_its_segments_can_be_copied() {
+    let mut catalog = running();
+    let gone = |node| MemberCommand::Silent { holder: holder(node), health: Health::Gone }.into();
+    let fourth = Profile { machine: "fourth".into(), ..profile(4, 0) };
+    for command in
+        [checkpoint(true, &[0, 1]), publish(), MemberCommand::Join { profile: fourth }.into(), gone(0)]
+    {
+        catalog.apply(&command).unwrap();
+    }
+    let layout = catalog.runs.main().closures[&1].layout;
+    let placement = Placement { homes: vec![vec![NodeId(1), NodeId(2)]] };
+    catalog.apply(&RunCommand::Place { layout, placement }.into()).unwrap();
+    catalog.apply(&FileCommand::Lost { holder: holder(0), files: vec![file(0)] }.into()).unwrap();
+    let remove = MemberCommand::Remove { node: NodeId(0) }.into();
+    assert_eq!(catalog.apply(&remove), Err(Refusal::NotDrained(NodeId(0))));
+    catalog.apply(&gone(1)).unwrap();
+    catalog.apply(&remove).unwrap();
+}
+
+#[test]
+fn a_new_coordinator_counts_the_interval_from_the_last_run() {
+    let (mut catalog, now) = (running(), Instant::now());
+    for command in [checkpoint(true, &[0, 1]), publish(), save(1, "b", &[0, 1, 2])] {
+        catalog.apply(&command).unwrap();
+    }
+    let starts = |at_ms| {
+        let mut coordinator = Coordinator::new(Slot::Live, 0, Some(Duration::from_mins(1)), now);
+        let step = coordinator.next(&catalog, &Observation { now, at_ms, slow: [].into(), straggler: None });
+        matches!(step, Step::Propose(Command::Runs(RunCommand::StartRun { .. })))
+    };
+    assert_eq!([59_000, 60_000].map(starts), [false, true]);
+}

@@ -242,7 +242,13 @@ impl Publication<'_> {
         kept: &KeptUpdate,
     ) -> Result<(), Problem> {
         let before = self.closure_before(position).await?;
-        let job = self.node.consensus.open(Purpose::Read(before.version)).await?;
+        let job =
+            self.node.consensus.open(Purpose::Read(before.version)).await.map_err(
+                |error| match Error::from(error) {
+                    error @ Error::Refused(Refusal::VersionDropped(_)) => Error::unavailable(error),
+                    other => other,
+                },
+            )?;
         self.node.propose(DraftCommand::OpenScratchDraft { job: job.id() }.into()).await?;
         let name = scratch_draft(job.id());
         let (draft, batch) = (ToDraft { name: name.clone(), ..ToDraft::default() }, gone[0].clone());

@@ -7,7 +7,7 @@ use tessera_catalog::ToDraft;
 use tessera_node::now_ms;
 use tessera_read::{VersionName, Wanted};
 
-use crate::{Caller, Problem, Role};
+use crate::{Caller, Problem};
 
 /// As much of an owner's name is recorded.
 const OWNER_BYTES_MAX: usize = 512;
@@ -23,12 +23,7 @@ impl InDraft {
 
     /// Takes note of a value of the parameter.
     pub fn set(&mut self, head: &Parts, name: &str) -> Result<(), Problem> {
-        Caller::of(head).role.require(Role::Write)?;
-        if Caller::of(head).datasets.is_some() {
-            return Err(Problem::forbidden(
-                "a draft shows all graphs, so it is closed to a token that is confined to datasets",
-            ));
-        }
+        Caller::of(head).in_drafts()?;
         if crate::in_dataset::InDataset::of(&head.extensions).is_some() {
             return Err(Problem::bad_request(
                 "a draft has no datasets: name a draft or a dataset, and not both",
@@ -106,6 +101,8 @@ pub(crate) async fn take_parameter(request: Request) -> Result<Request, Problem>
         let uri = if others.is_empty() { path.to_owned() } else { format!("{path}?{}", others.join("&")) };
         head.uri = uri.parse().map_err(Problem::bad_request)?;
         head.extensions.insert(draft);
+        let caller = Caller::of(&head).in_drafts()?;
+        head.extensions.insert(std::sync::Arc::new(caller));
     }
     Ok(Request::from_parts(head, body))
 }

@@ -61,13 +61,16 @@ impl Evaluation<'_> {
         }
         let base = reader.name.version;
         Box::pin(self.in_scratch_draft(reader)).await.map_err(|error| match error {
-            Error::Refused(Refusal::UnknownDraft(_)) => Refusal::Changed(base).into(),
+            Error::Refused(Refusal::UnknownDraft(_) | Refusal::VersionDropped(_)) => {
+                Refusal::Changed(base).into()
+            }
             other => other,
         })
     }
 
     async fn in_scratch_draft(&self, mut reader: Arc<VersionReader>) -> Result<Chunks, Error> {
         let (node, began) = (self.uploads.node.clone(), Instant::now());
+        failpoint("update-before-steps");
         let job = node.consensus.open(Purpose::Read(reader.version)).await?;
         node.propose(DraftCommand::OpenScratchDraft { job: job.id() }.into()).await?;
         let (name, mut saved, mut stop) = (scratch_draft(job.id()), Vec::new(), None);
@@ -130,6 +133,10 @@ impl Evaluation<'_> {
         };
         let (request, digests) = (self.request.clone(), self.digests.clone());
         let chunks = self.reads.queries.changes(reader.clone(), (request, step), sender, digests).await?;
+        // One that was stopped because its caller is shut out says so.
+        let (node, guard) = (self.uploads.node.clone(), self.caller.guard());
+        let explain = move |error| guard(&node.consensus.local()).err().map_or(error, Error::from);
+        let chunks: Chunks = Box::new(chunks.map(move |it| it.map_err(&explain)));
         Ok(if names_graphs {
             let mut emptied = Default::default();
             Box::new(chunks.map(move |it| name_graphs(&reader, &circumstances, &mut emptied, &it?)))

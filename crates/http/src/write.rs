@@ -103,7 +103,8 @@ impl WriteRequest {
         Ok(Self {
             uploads,
             id,
-            caller: caller.clone(),
+            // A form names its draft only in its body.
+            caller: if draft.0.is_some() { Arc::new(caller.in_drafts()?) } else { caller.clone() },
             if_match: if_match(&head.headers)?,
             draft,
             dataset: Reading::of(head).dataset,

@@ -1,7 +1,8 @@
 //! Follows `owl:imports` to local files, through the `catalog-v001.xml` that Protégé and ROBOT keep beside an ontology.
 //!
 //! Nothing is fetched, and no file is opened outside the folder of the input that led to it: a downloaded ontology
-//! must not be able to bring a user's other files into a closure.
+//! must not be able to bring a user's other files into a closure. Nor may an import be a patch or name graphs, by which it could
+//! change what others have loaded.
 //!
 //! A file with a catalog beside it is searched to its end. Of any other only the start is read, where an ontology
 //! names its imports, so that large data is not parsed twice.
@@ -85,6 +86,14 @@ impl Imports {
                 return Err(Error::unusable(message).in_file(&importer.to_string_lossy()));
             }
             let header = Header::of(&file, true)?;
+            if !header.only_adds_triples {
+                let message = format!(
+                    "it imports <{iri}> from {}, which is a patch or names graphs, and so could change other data. \
+                     If you trust that, name the file as an input too",
+                    file.display()
+                );
+                return Err(Error::unusable(message).in_file(&importer.to_string_lossy()));
+            }
             supplied.extend(header.names.into_iter().filter(|_| header.is_sure));
             wanted.extend(header.imports.into_iter().map(|iri| (iri, file.clone(), input.clone())));
             imports.found.push((iri, file));
@@ -108,6 +117,8 @@ struct Header {
     /// Whether it has more to show for those than their type, which a file also gives to an ontology that it borrows from.
     is_sure: bool,
     imports: Vec<String>,
+    /// Whether it is no patch, and names no graph in the part that was read.
+    only_adds_triples: bool,
 }
 
 impl Header {
@@ -125,12 +136,13 @@ impl Header {
         };
         // Each name is beside the ontology that has it. Those that another refers to are only mentioned here.
         let (mut imports, mut names, mut mentioned) = (Vec::new(), Vec::new(), HashSet::new());
-        let mut described = HashSet::new();
+        let (mut described, mut only_adds_triples) = (HashSet::new(), format != Format::Patch);
         // Those of Turtle are cut by a bound on their size, which can be several times too high.
         let start_bytes = START_BYTES * if matches!(format, Format::Turtle | Format::TriG) { 4 } else { 1 };
         for piece in pieces.with_piece_bytes(start_bytes).take(count) {
             let chunk = piece.and_then(|it| it.parse_with(|_| Ok(()))).map_err(explain)?;
             imports.extend(imports_in(&chunk));
+            only_adds_triples &= chunk.changes().all(|(_, graph, _)| graph.is_none());
             for [subject, predicate, object] in chunk.iter() {
                 if matches!(predicate.strip_prefix(OWL), Some(b"versionIRI>" | b"imports>")) {
                     described.insert(subject.to_vec());
@@ -159,7 +171,7 @@ impl Header {
         let is_sure = names.iter().any(|(ontology, _)| described.contains(ontology));
         described.extend(names.first().filter(|_| !is_sure).map(|(first, _)| first.clone()));
         let own = names.into_iter().filter(|(ontology, _)| described.contains(ontology));
-        Ok(Self { names: own.filter_map(|(_, name)| name).collect(), is_sure, imports })
+        Ok(Self { names: own.filter_map(|(_, name)| name).collect(), is_sure, imports, only_adds_triples })
     }
 }
 

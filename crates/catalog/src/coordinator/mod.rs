@@ -211,8 +211,12 @@ impl Coordinator {
         if self.slot == Slot::Side || !catalog.is_created() || catalog.is_incomplete() {
             return None;
         }
-        let is_scheduled = self.run_every.is_some_and(|every| idle >= every) && catalog.has_news();
-        let last = catalog.runs.reports().get_max().map(|(_, report)| &report.state);
+        let report = catalog.runs.reports().get_max().map(|(_, report)| report);
+        // The last run may have ended under an earlier coordinator. A wrong clock can only bring one run forward.
+        let ended_ms = report.and_then(|it| it.ended_ms).unwrap_or(at_ms);
+        let since_last = idle.max(Duration::from_millis(at_ms.saturating_sub(ended_ms)));
+        let is_scheduled = self.run_every.is_some_and(|every| since_last >= every) && catalog.has_news();
+        let last = report.map(|it| &it.state);
         let is_paused =
             matches!(last, Some(RunState::Cancelled | RunState::Runaway(_))) && idle < PAUSE_AFTER_STOP;
         let retries_dataset = catalog.needs_run_for_retry(at_ms);

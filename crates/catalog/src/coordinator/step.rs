@@ -12,7 +12,7 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub struct Observation {
     /// The time.
     pub now: Instant,
-    /// The same in Unix time, for reports only.
+    /// The same in Unix time, for reports and for the time since the last run.
     pub at_ms: u64,
     /// The nodes that keep being stopped, or have a very slow link.
     pub slow: BTreeSet<NodeId>,

@@ -333,9 +333,11 @@ impl Catalog {
         self.drain(id, true)?;
         let is_home = self.runs.layouts().values().any(|placement| placement.nodes().contains(&id));
         let is_needed = self.files.recorded().values().any(|file| {
-            // A segment on a node that is gone can be recomputed; a chunk never can.
-            let replaceable = node.health == Health::Gone && file.content != Content::Chunk;
-            file.holders.contains(&id) && !replaceable && !self.can_spare(file, id)
+            // A segment is given up only if nobody can supply it, since an earlier version is never computed again. A chunk never is.
+            let is_given_up = node.health == Health::Gone
+                && file.content != Content::Chunk
+                && !file.holders.iter().any(|holder| self.is_up(*holder));
+            file.holders.contains(&id) && !is_given_up && !self.can_spare(file, id)
         });
         if is_home || is_needed {
             return Err(Refusal::NotDrained(id));

@@ -42,13 +42,15 @@ pub fn grant(GrantArgs { group, rights, remove, json, connection }: GrantArgs) -
     let client = connection.client()?;
     let mut grants: BTreeMap<String, Rights> = client.get(&["admin", "grants"])?;
     if let Some(group) = group {
-        let path = ["admin", "grants", &group];
+        let (path, sent) = (["admin", "grants", &group], [("sent-name", &group)]);
         grants = match rights {
-            Some(rights) => client.call(Method::PUT, &path, |it| it.json(&rights))?,
+            Some(rights) => client.call(Method::PUT, &path, |it| it.query(&sent).json(&rights))?,
             None if !remove => {
                 return Err(bad_input("say what the group may do with --role, or say --remove"));
             }
-            None if grants.contains_key(&group) => client.call(Method::DELETE, &path, |it| it)?,
+            None if grants.contains_key(&group) => {
+                client.call(Method::DELETE, &path, |it| it.query(&sent))?
+            }
             None => return Err(bad_input(format!("{group} has no grant; see `tessera admin grant`"))),
         };
     }
@@ -71,7 +73,7 @@ pub fn revoke(RevokeArgs { name, undo, connection }: RevokeArgs) -> anyhow::Resu
         names = client.call(
             if undo { Method::DELETE } else { Method::PUT },
             &["admin", "revoked", &name],
-            |it| it,
+            |it| it.query(&[("sent-name", &name)]),
         )?;
     }
     names.into_iter().try_for_each(print)

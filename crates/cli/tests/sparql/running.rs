@@ -65,6 +65,11 @@ fn a_query_is_seen_and_cancelled_by_its_sender_or_an_administrator_and_ends_at_a
     wait_until("both have gone", || listed(&root).is_empty());
     assert_eq!(cluster.tessera(&["batches", "--json"]).lines().count(), 1);
 
+    let update = start(&cluster, 2, &bob, &["update", &format!("INSERT {{ ?x a 1 }} WHERE {stalled}")]);
+    wait_until("it is listed", || listed(&root).len() == 1);
+    cluster.tessera(&["admin", "revoke", "bob"]);
+    assert!(complaint_of(update).contains("revoked"), "an update ends with its token");
+
     let outdated = start(
         &cluster,
         1,
@@ -94,5 +99,25 @@ fn an_update_that_is_cancelled_at_its_very_end_saves_nothing() {
             listed["queries"][0]["id"].as_str().is_some_and(|id| retried(|| cancel(id)).status == 200);
         assert_eq!(sender.join().unwrap().status, if is_cancelled { 422 } else { 200 });
         assert_eq!(cluster.tessera(&["batches", "--json"]).lines().count(), usize::from(!is_cancelled));
+    });
+}
+
+#[test]
+fn an_update_of_several_steps_begins_again_if_a_purge_drops_its_version() {
+    let mut cluster = Cluster::stopped(BINARY, 1);
+    cluster.start_node(
+        0,
+        &[("TESSERA_FAILPOINTS", "update-before-steps=sleep:3000"), ("TESSERA_PURGE_GRACE", "0s")],
+    );
+    cluster.init();
+    cluster.tessera(&["update", "INSERT DATA { <e:s> <e:p> 1 }"]);
+    std::thread::scope(|scope| {
+        let (url, form) = (cluster.url(0, "/sparql"), [("content-type", "application/sparql-update")]);
+        let text = b"INSERT DATA { <e:s> <e:p> 2 } ; INSERT { ?s <e:q> 2 } WHERE { ?s <e:p> 2 }";
+        let sender = scope.spawn(move || retried(|| request("POST", &url, &form, text)));
+        wait_until("it has its version", || cluster.log(0).contains("failpoint update-before-steps"));
+        cluster.tessera(&["admin", "purge"]);
+        let answer = sender.join().unwrap();
+        assert_eq!(answer.status, 200, "{}", answer.text);
     });
 }

@@ -186,3 +186,34 @@ fn many_tokens_of_one_name_leave_connections_to_others() {
     }
     assert!((1..=2048).contains(&held.len()), "{} of 4,096", held.len());
 }
+
+#[test]
+fn a_grant_to_read_opens_no_drafts_to_the_writer_of_a_dataset() {
+    let Some((cluster, provider)) = cluster_with_a_provider() else { return };
+    cluster.tessera(&["dataset", "create", "study", "--graphs", "x:study/*"]);
+    cluster.tessera(&["admin", "grant", "lab/curators", "--role", "write", "--dataset", "study"]);
+    let lims = Holder::of(&cluster, provider.token("lims", "tessera", 600));
+    let put =
+        |rest: &str| lims.send(&format!("PUT /batches/{rest}"), "text/turtle", "<x:s> <x:p> 1 .").status;
+    assert_eq!([put("a?graph=x:study/a&draft=own"), lims.get("/drafts").status], [403, 403]);
+
+    // A grant that does open drafts opens them for its own graphs alone.
+    cluster.tessera(&["admin", "grant", "readers", "--role", "write", "--graphs", "x:lab/*"]);
+    assert_eq!(put("a?graph=x:study/a&draft=own"), 403);
+    let form = "draft=own&update=INSERT DATA { GRAPH <x:study/a> { <x:s> <x:p> 1 } }";
+    assert_eq!(lims.send("POST /sparql", "application/x-www-form-urlencoded", form).status, 403);
+    assert!(put("b?graph=x:lab/a&draft=own") < 300 && put("c?graph=x:study/a") < 300);
+}
+
+#[test]
+fn a_name_that_was_changed_on_its_way_is_refused() {
+    let cluster = crate::created_cluster(1);
+    let (admin, rights) = (Holder::new(&cluster, "admin"), r#"{"role": "read"}"#);
+    admin.expect(&[
+        ("PUT /admin/grants/lab?sent-name=%2Flab", "application/json", rights, 400),
+        ("PUT /admin/grants/%2Flab?sent-name=%2Flab", "application/json", rights, 200),
+        ("DELETE /admin/grants/lab?sent-name=%2Flab", "", "", 400),
+        ("PUT /admin/revoked/ann?sent-name=%2Fann", "", "", 400),
+    ]);
+    assert_eq!(Vec::from_iter(admin.get("/admin/grants").json().as_object().unwrap().keys()), ["/lab"]);
+}

@@ -8,6 +8,7 @@ use tessera_consensus::GuardCheck;
 use tessera_node::Node;
 use tessera_read::Principal;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::audit::AuditEntry;
 use super::rights::{Identity, Reach};
@@ -15,6 +16,7 @@ use super::tokens::holder_of;
 use crate::{Problem, Role};
 
 /// The sender of one request.
+#[derive(Clone)]
 pub(crate) struct Caller {
     pub(super) identity: Arc<Identity>,
     /// What its token allowed when it was admitted.
@@ -22,6 +24,8 @@ pub(crate) struct Caller {
     /// The same, less what its request [has given up](Self::within).
     pub(super) reach: Reach,
     pub audit: Arc<AuditEntry>,
+    /// Stops the evaluation of its updates.
+    pub(super) shut_out: CancellationToken,
 }
 
 impl std::ops::Deref for Caller {
@@ -42,8 +46,18 @@ impl Caller {
     pub async fn within(&self, node: &Node, dataset: &str) -> Result<Self, Problem> {
         let writable =
             self.writable.within(dataset, &node.catalog().await?.dataset(dataset)?.definition.graphs);
-        let (identity, granted, audit) = (self.identity.clone(), self.granted.clone(), self.audit.clone());
-        Ok(Self { reach: Reach { writable, ..granted.clone() }, identity, granted, audit })
+        Ok(Self { reach: Reach { writable, ..self.granted.clone() }, ..self.clone() })
+    }
+
+    /// The same caller, with only the rights that it has in drafts. Fails if it has none.
+    pub fn in_drafts(&self) -> Result<Self, Problem> {
+        self.role.require(Role::Write)?;
+        let writable = self.drafting.clone().ok_or_else(|| {
+            Problem::forbidden(
+                "a draft shows all graphs, so it is closed to a token that is confined to datasets",
+            )
+        })?;
+        Ok(Self { reach: Reach { writable, ..self.granted.clone() }, ..self.clone() })
     }
 
     /// The name under which its token is revoked.
@@ -75,7 +89,7 @@ impl Caller {
     /// As the list of running queries knows it.
     pub fn principal(&self) -> Principal {
         let (name, is_admin) = (self.identity.name.clone(), self.role == Role::Admin);
-        Principal { description: self.sender(), name, is_admin }
+        Principal { description: self.sender(), name, is_admin, shut_out: self.shut_out.clone() }
     }
 
     /// Says what the request changes, where its method and URI do not.

@@ -12,6 +12,7 @@ use crate::in_dataset::InDataset;
 pub(super) struct Door {
     role: Role,
     shows: Shows,
+    pub leads_to_drafts: bool,
     /// The one in its path.
     dataset: Option<String>,
 }
@@ -69,7 +70,13 @@ impl Door {
             | ("POST" | "DELETE", ["drafts", _, "publish"]) => Shows::Everything,
             _ => Shows::Unlisted,
         };
-        Some(Self { role, shows, dataset: InDataset::of(&head.extensions).map(str::to_owned) })
+        let leads_to_drafts = parts.first() == Some(&"drafts");
+        Some(Self {
+            role,
+            shows,
+            leads_to_drafts,
+            dataset: InDataset::of(&head.extensions).map(str::to_owned),
+        })
     }
 
     /// Gives the dataset that the request is to read, if any.

@@ -138,7 +138,9 @@ impl Gate {
             audit.dataset.get_or_init(|| name.clone());
             head.extensions.insert(InDataset(name));
         }
-        let caller = Arc::new(Caller { identity: identity.into(), granted: reach.clone(), reach, audit });
+        let shut_out = tokio_util::sync::CancellationToken::new();
+        let caller = Caller { identity: identity.into(), granted: reach.clone(), reach, audit, shut_out };
+        let caller = Arc::new(if door.leads_to_drafts { caller.in_drafts()? } else { caller });
         head.extensions.insert(caller.clone());
         Ok(caller)
     }
@@ -178,8 +180,8 @@ pub(crate) fn cors(origins: &[String]) -> CorsLayer {
         .max_age(Duration::from_secs(3600))
 }
 
-/// The answer that `work` gives. That of a read fails, or is broken off, once its caller is shut out. A change that has been made is
-/// acknowledged all the same.
+/// The answer that `work` gives. That of a read fails, or is broken off, once its caller is shut out. An update is then evaluated no further,
+/// but a change that has been made is acknowledged all the same.
 async fn while_admitted(
     caller: &Arc<Caller>,
     node: &Arc<Node>,
@@ -190,7 +192,13 @@ async fn while_admitted(
     let response = tokio::select! {
         biased;
         response = &mut work => response,
-        refusal = &mut shut_out => if caller.audit.only_reads() { return Err(refusal.into()) } else { work.await },
+        refusal = &mut shut_out => {
+            if caller.audit.only_reads() {
+                return Err(refusal.into());
+            }
+            caller.shut_out.cancel();
+            work.await
+        }
     };
     if !caller.audit.only_reads() {
         return Ok(response);

@@ -146,6 +146,7 @@ impl Identity {
             datasets: None,
             readable: Graphs::ALL,
             writable: Graphs::ALL,
+            drafting: None,
         };
         if all.iter().all(|rights| !rights.datasets.is_empty()) {
             reach.datasets = Some(all.iter().flat_map(|rights| rights.datasets.clone()).collect());
@@ -153,6 +154,12 @@ impl Identity {
         }
         if role >= Role::Write && writing().all(Rights::is_confined) {
             reach.writable = Graphs::matching(writing().flat_map(written_by).collect());
+        }
+        let drafting = || writing().filter(|rights| rights.datasets.is_empty());
+        if drafting().any(|rights| !rights.is_confined()) {
+            reach.drafting = Some(Graphs::ALL);
+        } else if drafting().next().is_some() {
+            reach.drafting = Some(Graphs::matching(drafting().flat_map(written_by).collect()));
         }
         Ok(reach)
     }
@@ -173,6 +180,8 @@ pub(crate) struct Reach {
     pub readable: Graphs,
     /// The graphs that it may change, if its role lets it change any.
     pub writable: Graphs,
+    /// Those that it may change in drafts, if it may use any. That takes one grant that both writes and reads everything.
+    pub(super) drafting: Option<Graphs>,
 }
 
 impl Reach {
@@ -184,6 +193,11 @@ impl Reach {
                 .is_none_or(|own| other.datasets.as_ref().is_some_and(|it| it.is_subset(own)))
             && self.readable.include(&other.readable)
             && (other.role < Role::Write || self.writable.include(&other.writable))
+            && (other.role < Role::Write
+                || other
+                    .drafting
+                    .as_ref()
+                    .is_none_or(|it| self.drafting.as_ref().is_some_and(|own| own.include(it))))
     }
 
     pub fn is_confined(&self) -> bool {

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::extract::{FromRequestParts, Path, State};
 use axum::http::Method;
+use axum::http::request::Parts;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
@@ -20,6 +21,25 @@ const NAME_BYTES_MAX: usize = 512;
 
 type Grants = Result<Json<BTreeMap<String, Value>>, Problem>;
 type Names = Result<Json<BTreeSet<String>>, Problem>;
+
+/// The name in a path. A proxy may have decoded its slashes and merged them, which shows if the client has sent it in the query too.
+struct Name(String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Name {
+    type Rejection = Problem;
+
+    async fn from_request_parts(head: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let Path(name) =
+            Path::<String>::from_request_parts(head, state).await.map_err(Problem::bad_request)?;
+        let mut query = form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes());
+        match query.find(|(key, sent)| key == "sent-name" && *sent != name) {
+            Some((_, sent)) => Err(Problem::bad_request(format!(
+                "nothing was changed, as the name {sent:?} has arrived as {name:?}. Ask a node itself, or have the proxy pass paths on as they are"
+            ))),
+            None => Ok(Self(name)),
+        }
+    }
+}
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
@@ -64,7 +84,7 @@ async fn grants(State(node): State<Arc<Node>>) -> Grants {
 async fn grant(
     node: State<Arc<Node>>,
     caller: WithCaller,
-    Path(group): Path<String>,
+    Name(group): Name,
     Json(rights): Json<Rights>,
 ) -> Grants {
     let rights = json!(rights.checked().map_err(Problem::bad_request)?).to_string();
@@ -73,7 +93,7 @@ async fn grant(
     grants(node).await
 }
 
-async fn take_away(node: State<Arc<Node>>, Path(group): Path<String>) -> Grants {
+async fn take_away(node: State<Arc<Node>>, Name(group): Name) -> Grants {
     set(&node, SettingKind::Grant, group, None).await?;
     grants(node).await
 }
@@ -84,7 +104,7 @@ async fn revoked(State(node): State<Arc<Node>>) -> Names {
     ))
 }
 
-async fn revoke(node: State<Arc<Node>>, method: Method, Path(name): Path<String>) -> Names {
+async fn revoke(node: State<Arc<Node>>, method: Method, Name(name): Name) -> Names {
     set(&node, SettingKind::Revoked, name, (method == Method::PUT).then(String::new)).await?;
     revoked(node).await
 }

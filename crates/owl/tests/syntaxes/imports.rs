@@ -53,3 +53,29 @@ fn a_catalog_whose_bases_would_fill_the_memory_is_refused() {
         assert!(error.is_bad_input() && error.to_string().contains("32 MiB"), "{error}");
     }
 }
+
+#[test]
+fn an_import_that_could_change_other_graphs_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let main = folder.path().join("main.ttl");
+    std::fs::write(&main, "<e:main> <http://www.w3.org/2002/07/owl#imports> <e:upper> .").unwrap();
+    for (name, text, is_refused) in [
+        ("upper.rdfp", "D <e:s> <e:p> <e:o> .\n", true),
+        ("upper.nq", "<e:s> <e:p> <e:o> <e:g> .\n", true),
+        ("upper.trig", "<e:g> { <e:s> <e:p> <e:o> }", true),
+        ("upper.jsonld", r#"{"@id": "e:g", "@graph": [{"@id": "e:s", "e:p": 1}]}"#, true),
+        ("upper.jsonld", r#"{"@graph": [{"@id": "e:s", "e:p": 1}]}"#, false),
+        ("upper.trig", "<e:s> <e:p> <e:o> .", false),
+    ] {
+        let catalog = format!("<catalog><uri name='e:upper' uri='{name}'/></catalog>");
+        std::fs::write(folder.path().join("catalog-v001.xml"), catalog).unwrap();
+        std::fs::write(folder.path().join(name), text).unwrap();
+        let error = Imports::of(std::slice::from_ref(&main), &[]).err();
+        assert_eq!(
+            error.map(|it| it.to_string().contains("other data")),
+            is_refused.then_some(true),
+            "{text}"
+        );
+        Imports::of(&[main.clone(), folder.path().join(name)], &[]).unwrap();
+    }
+}

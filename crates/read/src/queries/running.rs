@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_api::{RunningQueries, RunningQuery};
 use tessera_node::{Error, Node, shortened};
 use tessera_peer::Call;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::gate::SenderId;
 use crate::versions::VersionReader;
@@ -30,6 +30,9 @@ pub struct Principal {
     pub name: Option<String>,
     /// Whether it may see and cancel the queries of others.
     pub is_admin: bool,
+    /// Cancelled once its request has lost the right to go on.
+    #[serde(skip)]
+    pub shut_out: CancellationToken,
 }
 
 impl Principal {
@@ -74,6 +77,19 @@ impl Listed {
         let cancelled =
             |by| tessera_query::Error::OverLimit(format!("the query was cancelled by {by}")).into();
         self.entry.cancelled_by.get().map_or(error, cancelled)
+    }
+
+    /// Cancels it if its sender is shut out before the result is dropped.
+    pub fn while_admitted(&self) -> DropGuard {
+        let (entry, done) = (self.entry.clone(), CancellationToken::new());
+        let guard = done.clone().drop_guard();
+        tokio::spawn(async move {
+            if done.run_until_cancelled(entry.sender.shut_out.cancelled()).await.is_some() {
+                entry.cancelled_by.get_or_init(|| "a change of its sender's rights".into());
+                entry.stop.cancel();
+            }
+        });
+        guard
     }
 
     /// Takes it off the list, after which it cannot be cancelled. If it has been, that is its `outcome`.

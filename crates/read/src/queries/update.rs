@@ -148,6 +148,7 @@ impl Queries {
         let (queries, permit) =
             (self.clone(), self.versions.admission.update(id, request.time_limit / 2).await?);
         let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
+        let admitted = listed.while_admitted();
         spawn_blocking(move || {
             let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
             let outcome =
@@ -157,7 +158,7 @@ impl Queries {
                         .run(&UpdateEvaluation { request, step, grant }, send)
                         .map(|it| digests.push(it))
                 });
-            drop(place);
+            drop((place, admitted));
             failpoint("update-evaluated");
             drop(chunks.blocking_send(listed.finish(outcome).err().map(Err)));
         });
