@@ -22,12 +22,17 @@ const SHAPES: &str = "PREFIX sh: <http://www.w3.org/ns/shacl#> [] sh:targetNode 
 const EMPTY_BACKUP: &str = r#"{"backup": "b", "last_seen": 0,
     "history": {"rules": [], "versions": [{"version": 0, "triples": 0}], "batches": []}}"#;
 
+/// These have a cluster of their own, since it takes no writes until the restore has published.
+const RESTORE: &[(&str, &str, &str, u16)] = &[
+    ("post /admin/init", JSON, r#"{"nodes": 3}"#, 200),
+    ("put /admin/restore", JSON, EMPTY_BACKUP, 200),
+    ("put /admin/restore/batches/unknown", "application/octet-stream", "", 404),
+];
+
 /// (method and target, the body's type, the body, the status), in the order of a cluster's life.
 const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("post /admin/init", JSON, r#"{"nodes": 3, "rules": [{"name": "owl-horst"}], "batch_copies": 2}"#, 200),
     ("post /admin/init", JSON, r#"{"nodes": 3, "rules": [{"name": "rdfs"}]}"#, 409),
-    ("put /admin/restore", JSON, EMPTY_BACKUP, 200),
-    ("put /admin/restore/batches/unknown", "application/octet-stream", "", 404),
     ("put /admin/rules", JSON, "[]", 200),
     ("get /healthz", "", "", 200),
     ("get /readyz", "", "", 200),
@@ -339,10 +344,11 @@ fn an_update_needs_more_than_the_role_of_its_route() {
 
 #[test]
 fn every_operation_answers_as_described() {
-    let api = Described::start();
+    let (restored, api) = (Described::start(), Described::start());
     let tokens = ROLES.map(|role| token(&api.cluster, role));
     let mut untried: BTreeSet<_> = api.operations().collect();
-    for &(case, content_type, body, status) in EXCHANGES {
+    let all = RESTORE.iter().map(|it| (&restored, it)).chain(EXCHANGES.iter().map(|it| (&api, it)));
+    for (api, &(case, content_type, body, status)) in all {
         let (method, target) = case.split_once(' ').unwrap();
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let template = api.template_of(path);
