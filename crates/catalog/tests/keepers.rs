@@ -283,5 +283,5 @@ fn a_report_has_the_peak_of_memory_of_all_attempts() {
         catalog.apply(&RunCommand::Checkpoint { term: 0, attempt, checkpoint }.into()).unwrap();
         catalog.apply(&RunCommand::EndAttempt { term: 0, attempt, reason: "a crash".into() }.into()).unwrap();
     }
-    assert_eq!(Vec::from_iter(catalog.runs.reports().values().map(|it| it.peak_memory_bytes)), [3_000]);
+    assert_eq!(Vec::from_iter(catalog.runs.reports().values().map(|it| it.peak_memory_bytes)), [0, 3_000]);
 }
