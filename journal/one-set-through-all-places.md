@@ -24,6 +24,7 @@ Under `--unclear keep` the doubted nodes are *spared*: the search begins again w
 | Kept versions only if the latest lacks the person | One row in a registry of consent would hide that the hospital has dropped her. Not built. |
 | Every kept version | Built first. A curator who had just deleted a wrong `owl:sameAs` was asked about it again, and `--unclear erase` would have taken the other patient. Now a version that only edits have superseded counts only if the person is gone. |
 | Asking about every record that only a tag has | Each visit that a source has since dropped would raise a question, though nobody else can lose by it. |
+| Doubting an old alias only if today's places have it or the person | Built first, in 838727ad. It [took a discharged patient](bugs/erase-takes-discharged-patient-by-corrected-link.md). |
 | Carrying the blank nodes below records | A tag in which the record is spared would still lose them. They are found again wherever their record is. |
 
 A wrong guess: the date of a tag that has outlived a purge is not in the record of its closure once that is redacted. It is read from the version's own record.

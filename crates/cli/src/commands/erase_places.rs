@@ -26,7 +26,7 @@ pub struct Searched {
     /// Whether it is a draft whose release a later one has overtaken. That lies on a head which may lack the links to its records.
     pub is_overtaken: bool,
     /// The nodes that somebody else has too in this tagged version, and that stay in it.
-    spared: BTreeSet<String>,
+    pub spared: BTreeSet<String>,
     /// How many names, and how many leads, the search had that this place has gone by.
     told: Option<[usize; 2]>,
 }

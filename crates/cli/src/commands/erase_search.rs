@@ -5,8 +5,9 @@
 //! | a node that only earlier versions link to the person | is |
 //! |---|---|
 //! | and that somebody else's path leads to today | not the person's |
+//! | and that somebody else's path leads to in a tag | unclear |
 //! | and that would take triples from today's places | unclear |
-//! | as an alias, although today's places have that person without it | unclear |
+//! | as an alias, even if the person is gone, since the correction may be gone too | unclear |
 //! | otherwise | the person's |
 //!
 //! A link that a curator has deleted leads nowhere. So a version that only edits have superseded counts only if the person is gone.
@@ -79,6 +80,8 @@ pub fn search(
                 let known = search_today()?.nodes().into_iter().cloned().collect();
                 others = Doubts::of(&all, &known).map_or(Ok(others), |it| it.settle(choice, outcome))?;
             }
+            // Only today's places can show that what a tag gives to somebody else is the person's after all.
+            others.extend(all.places.iter().flat_map(|it| it.spared.difference(&known)).cloned());
         }
         others.retain(|it| !terms.contains(it));
         if others.is_subset(&spared) {
@@ -113,20 +116,16 @@ impl Doubts {
     fn of(all: &Search, known: &BTreeSet<String>) -> Option<Self> {
         let is_old = |term: &String| !known.contains(term);
         let old = BTreeSet::from_iter(all.nodes().into_iter().filter(|it| is_old(it)));
-        let (mut unclear, mut quads, mut present) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut unclear, mut quads) = (BTreeSet::new(), BTreeSet::new());
         for quad in all.today().flat_map(|it| &it.quads) {
-            let names = Vec::from_iter(quad.iter().filter(|it| all.terms.contains(*it)));
-            if old.contains(&quad[0]) || names.iter().any(|it| is_old(it)) {
+            if old.contains(&quad[0]) || quad.iter().any(|it| all.terms.contains(it) && is_old(it)) {
                 unclear.extend(quad.iter().filter(|it| old.contains(it)).cloned());
                 quads.insert(quad.join(" "));
             }
-            present.extend(names);
         }
         let is_new_name =
             |it: &&Lead| it.kind == LeadKind::Alias && it.term.starts_with('<') && is_old(&it.term);
-        let is_present = |it: &&Lead| present.contains(&it.owner) && !is_old(&it.owner);
-        let owners =
-            BTreeSet::from_iter(all.leads.iter().filter(is_new_name).filter(is_present).map(|it| &it.owner));
+        let owners = BTreeSet::from_iter(all.leads.iter().filter(is_new_name).map(|it| &it.owner));
         let names = all.leads.iter().filter(|it| matches!(it.kind, LeadKind::Alias | LeadKind::Key(_)));
         unclear.extend(
             names.filter(|it| owners.contains(&it.owner) && is_old(&it.term)).map(|it| it.term.clone()),

@@ -41,6 +41,35 @@ fn a_wrong_key_in_a_tag_blocks_nobody_who_is_away() {
 }
 
 #[test]
+fn an_old_alias_is_unclear_although_both_people_are_gone() {
+    let (cluster, cem) = (Cluster::start(TESSERA, 1), ":cem :says 'kept' .");
+    for (tag, link) in [("merged", "; owl:sameAs :cem"), ("study", "")] {
+        night(&cluster, tag, &format!(":ben :says 'canary' {link} . {cem}"));
+        cluster.tessera(&["tag", tag]);
+    }
+    night(&cluster, "3", "");
+    assert_ends(&cluster, &BEN, 2, "links these terms with <x:cem>");
+    answer(&cluster, "keep");
+    let study = cluster.tessera(&["export", "--version", "study"]);
+    assert!(study.contains("kept") && !study.contains("canary"), "{study}");
+    assert!(night(&cluster, "4", cem).contains("kept"));
+}
+
+#[test]
+fn a_visit_that_is_kept_for_somebody_else_in_one_tag_is_not_blocked_by_another() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    for (tag, patient) in [("january", ":ben"), ("february", ":ann")] {
+        night(&cluster, tag, &format!(":ben :age 1 . :visit :patient {patient} ; :ward 3 ."));
+        cluster.tessera(&["tag", tag]);
+    }
+    night(&cluster, "3", ":ben :age 1 .");
+    assert_ends(&cluster, &[&BEN[..], &["--unclear", "keep"]].concat(), 0, "");
+    assert!(!cluster.tessera(&["export", "--version", "january"]).contains("<x:ben>"));
+    assert!(night(&cluster, "4", ":visit :says 'kept' .").contains("kept"));
+}
+
+#[test]
 fn a_link_that_a_curator_has_deleted_leads_nowhere_unless_the_whole_person_is_gone() {
     let cluster = Cluster::start(TESSERA, 1);
     cluster.tessera(&["admin", "owns", "^<x:patient>"]);

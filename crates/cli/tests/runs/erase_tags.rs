@@ -83,7 +83,8 @@ fn a_tag_answers_without_the_erased_and_says_so() {
     assert_eq!(cluster.put_batch(0, "edit", "<x:visit-adaline-1> <x:says> \"again\" .").status, 400);
 
     // Only the tag has him, and no batch.
-    assert_ends(&cluster, &["--grace", "0s", "<x:benedict>"], 0, "erased:");
+    assert_ends(&cluster, &["--grace", "0s", "<x:benedict>"], 2, "<x:benedict-alias>");
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:benedict>"], 0, "erased:");
     cluster.start_on_copied_disks(&[2]);
     (0..2).for_each(|node| cluster.start_node(node, &[]));
     cluster.wait_ready();
