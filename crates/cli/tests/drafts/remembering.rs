@@ -64,7 +64,11 @@ fn what_is_remembered_holds_in_a_draft_and_is_in_a_backup_and_a_salvage_but_show
         assert_eq!(site.on_disk(text), Vec::<std::path::PathBuf>::new());
     }
     for (place, new) in site.restored_both_ways() {
-        assert_eq!(new.weigh("", &[ben, ann]), "70", "{place}");
+        // The restore had this file, so a return to it needs an id.
+        let file = new.file("lab.ttl", &format!(":lab a :Lab . {ben}\n{ann}"));
+        new.ok(&format!("{REPLACE} --id back"), &file);
+        new.ok("run", "");
+        assert_eq!(new.select("", "[] :weight [ :value ?x ; :unit :kg ]"), "70", "{place}");
     }
 }
 

@@ -99,6 +99,10 @@ impl History {
         if said.contains("new conflict") && verdict != Verdict::Refused {
             return self.attempt(Verdict::Done, &format!("{words} --force"), last);
         }
+        if said.contains("before the cluster was restored") {
+            assert!(!is_done && self.model.may_be_replay(self.writes.last().unwrap()), "{said}");
+            return false;
+        }
         assert!(verdict == Verdict::DoneOrRefused || is_done == (verdict != Verdict::Refused), "{said}");
         self.verdicts.insert(verdict);
         is_done
@@ -317,6 +321,7 @@ impl History {
         self.attempt(Verdict::Done, "backup", &place);
         let old = std::mem::replace(&mut self.site, Site::sealing(NODES));
         self.attempt(Verdict::Done, &format!("restore --last-seen {}", old.latest()), &place);
+        self.model.restore();
         // A backup has no closures.
         self.tags.clear();
     }

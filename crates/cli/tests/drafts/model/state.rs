@@ -94,6 +94,8 @@ pub struct Model {
     live: Vec<Change>,
     drafts: BTreeMap<&'static str, Draft>,
     pub filter: Terms,
+    /// How many live changes the last restore had.
+    restored: usize,
 }
 
 impl Write {
@@ -214,6 +216,16 @@ impl Model {
             _ if place.is_none() && is_in_draft => Verdict::DoneOrRefused,
             _ => Verdict::Done,
         }
+    }
+
+    pub fn restore(&mut self) {
+        self.restored = self.live.len();
+    }
+
+    /// Whether a `write` asks to apply anew a file that the last restore had.
+    pub fn may_be_replay(&self, write: &Write) -> bool {
+        matches!(write.kind, Kind::Release | Kind::ReleaseAgain | Kind::FileAgain)
+            && batches(&self.live[..self.restored]).any(|it| it.sent.is_same_file(write))
     }
 
     pub fn save(&mut self, place: Place, id: String, sent: Write) {
