@@ -20,6 +20,8 @@ Repeats come in order, so once a source has a release from after the restore, th
 
 **A wrong first try** let in a repeated patch that changes no row. It became the head, which ended the refusals too soon.
 
+**A wrong advice.** The error first told all who repeat to go on, which [lost a return that the backup lacked](bugs/restore-refuses-lost-return-and-advises-skipping-it.md). It now says where the restore ends.
+
 **What it costs.** One request for the status when a saved file is sent anew. A return to an old file just after a restore is refused once.
 
 **What is left.** An unchanged release without an id leaves no record. If its file has another name or other bytes than the head's, its repeat is new to the cluster. The manual says so.

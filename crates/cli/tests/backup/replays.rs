@@ -73,3 +73,28 @@ fn a_file_that_the_restore_had_is_applied_anew_only_on_request() {
     new.tessera(&["run"]);
     assert_eq!(exported(&new), ["<x:ann> <x:is> <x:bad> .", "<x:ann> <x:is> <x:corrected> ."]);
 }
+
+#[test]
+fn a_refused_return_is_told_where_the_restore_ends() {
+    let old = Cluster::start(TESSERA, 1);
+    let place = old.directory().join("backup").display().to_string();
+    let [good, bad] = ["good", "bad"]
+        .map(|name| file(&old, &format!("{name}.nt"), &format!("<x:ann> <x:is> <x:{name}> .\n")));
+    let patch = file(&old, "1.rdfp", "A <x:ben> <x:is> <x:new> <x:lab> .\n");
+    let patch = ["ingest", "--source", "x:lab", &patch];
+    old.tessera(&release(&good));
+    old.tessera(&[release(&bad), vec!["--id", "tuesday"]].concat());
+    back_up(&old, &[&place]);
+    for command in [&release(&good)[..], &patch, &["run"]] {
+        old.tessera(command);
+    }
+
+    let new = restored(&place);
+    new.tessera(&["update", "INSERT DATA {}"]);
+    refused(&new, &release(&good), 2, "The restore ends with batch tuesday, saved at 2");
+    refused(&new, &release(&good), 2, "give it a new --id before you send anything that follows it");
+    for command in [&[release(&good), vec!["--id", "anew"]].concat()[..], &patch, &["run"]] {
+        new.tessera(command);
+    }
+    assert_eq!(exported(&new), exported(&old));
+}

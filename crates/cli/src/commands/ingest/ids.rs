@@ -8,6 +8,7 @@ use tessera_api::{ListedBatch, Part};
 
 use super::digest::Digests;
 use super::{Ingest, Upload};
+use crate::commands::batches::date_and_sender;
 use crate::exit::bad_input;
 
 /// Which of the batches of the file with the `first` id the batch `id` is, if it is one.
@@ -89,12 +90,19 @@ impl Ingest {
                 return Ok(());
             }
         }
+        // Only the sender knows on which side of this batch the upload was.
+        let listed = self.client.batches(usize::MAX)?;
+        let end = listed.iter().filter(|it| is_restored(it)).chain([last]);
+        let end = end.max_by_key(|it| (it.source.saved_ms, it.batch.sequence)).unwrap_or(last);
+        let [time, _] = date_and_sender(&end.source);
         Err(bad_input(format!(
-            "{} was saved as batch {} before the cluster was restored{}, so nothing was changed. If you are repeating \
-             your uploads, go on with the next. To apply it anew, give it a new --id",
+            "{} was saved as batch {} before the cluster was restored{}, so nothing was changed. The restore ends with \
+             batch {}, saved at {time}. If this upload is new, or repeats one that came after that, the cluster lacks it: \
+             give it a new --id before you send anything that follows it. Leave it out only if it came no later than that",
             upload.title(),
             last.batch.batch,
-            if last.withdrawn.is_some() { ", and has been withdrawn" } else { "" }
+            if last.withdrawn.is_some() { ", and has been withdrawn" } else { "" },
+            end.batch.batch,
         )))
     }
 
