@@ -58,4 +58,7 @@ The same check replaced the refusal of other text at compile time. So what 0.5 a
 A `SERVICE` is not sent the tag, so that it cannot drop other spellings unseen. A query without `LANG` pays nothing.
 
 **The spellings of `shapes --infer`** had the same mistake: a hidden variable that groups, `DISTINCT` and joins compared. Each place that binds a spelling now has its own variable, and groups sample theirs.
-An ordered `DISTINCT` subquery gives canonical names, since grouping would lose its order. `COUNT(DISTINCT *)` still sees the spellings.
+At first an ordered `DISTINCT` subquery gave canonical names, and an independent test showed a violation missed for that. It now groups beneath the order.
+One that is ordered by a variable which it does not select still sees the spellings, and so does `COUNT(DISTINCT *)`.
+
+That test also showed the price of the refusal: a standing shape that joins `LANG()` with `"en-GB"` in the data worked in 0.6, and now stops every draft. That is an open bug. To match there needs a join that ignores case, in the evaluator.

@@ -4,6 +4,6 @@
 
 **Cause.** Folders and buckets were listed again, but web servers were not asked again.
 
-**Fix.** After all downloads, each file that has an ETag is asked for once more. A server that gives a new ETag each time now fails the command. One without ETags cannot be checked: `Last-Modified` is the time of the request on many that generate their files.
+**Fix.** After all downloads, each file that has an ETag is asked for once more. If the ETag is another, the content is compared. One without ETags cannot be checked: `Last-Modified` is the time of the request on many that generate their files.
 
 **Test.** `an_etag_stands_only_for_a_whole_file_at_one_address_that_has_not_changed_meanwhile`.

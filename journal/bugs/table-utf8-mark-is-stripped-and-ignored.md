@@ -4,6 +4,6 @@
 
 **Cause.** The decoder's option to pass UTF-8 through makes it keep its encoding at that mark.
 
-**Fix.** That option is set only without an encoding.
+**Fix.** The mark is read first, and chooses the encoding.
 
 **Test.** `a_byte_order_mark_overrules_the_encoding`.

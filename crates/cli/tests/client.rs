@@ -304,3 +304,20 @@ fn the_demo_shows_an_inferred_answer_and_can_be_started_again() {
         assert!(matches!(answers[..], [0, inferred] if inferred > 0), "{told:#?}");
     }
 }
+
+/// Behind a proxy, only the end of the compressed stream shows that it is whole.
+#[test]
+fn a_streamed_answer_is_compressed_though_it_is_of_no_version() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let text = String::from_iter((0..50_000).map(|n| format!("<e:s{n}> <e:p> <e:o> .\n")));
+    cluster.tessera(&["ingest", &file(&cluster, "a.nt", text), "--id", "a"]);
+    let url = cluster.url(0, "");
+    let mut socket = std::net::TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    socket
+        .write_all(b"GET /batches/a/content HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: zstd\r\n\r\n")
+        .unwrap();
+    let head =
+        Vec::from_iter(BufReader::new(socket).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+    assert!(head.contains(&"content-encoding: zstd".into()), "{head:?}");
+    assert_eq!(cluster.tessera(&["batches", "a", "--compress", "true"]).matches("<e:p>").count(), 50_000);
+}

@@ -1,4 +1,4 @@
-//! Compresses the long answers that are read from a version, for clients that accept gzip or zstd. One that breaks off still does.
+//! Compresses the long answers that are read from a version or streamed, for clients that accept gzip or zstd. One that breaks off still does.
 
 use std::io::{self, Write};
 
@@ -59,7 +59,10 @@ pub(crate) async fn compress(request: Request, next: Next) -> Response {
     let chosen = chosen.filter(|it| it.1 != Compression::None && request.version() >= Version::HTTP_11);
     let mut answer = next.run(request).await;
     let is_long = answer.body().size_hint().upper().is_none_or(|bytes| bytes >= COMPRESSED_BYTES_MIN);
-    if answer.status() != StatusCode::OK || !is_long || !answer.headers().contains_key(VERSION_HEADER) {
+    // The end of the compressed stream shows that an answer without a length is whole, whatever a proxy does.
+    let is_meant = answer.headers().contains_key(VERSION_HEADER)
+        || (answer.body().size_hint().exact().is_none() && !answer.headers().contains_key(CONTENT_LENGTH));
+    if answer.status() != StatusCode::OK || !is_long || !is_meant {
         return answer;
     }
     answer.headers_mut().append(VARY, HeaderValue::from_static("Accept-Encoding"));

@@ -1,5 +1,6 @@
 //! Fetches one file by HTTP. A download counts only if it shows that it is whole. No message has an address's user, password or query.
 
+use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -36,12 +37,19 @@ impl Fetched {
         shown(&self.url)
     }
 
-    /// Whether its server now has another ETag for it. An address that serves only once does not say.
+    /// Whether its server now has other content for it. Mirrors may each have an ETag of their own, and an address that serves only once does not say.
     pub fn has_changed(&self, runtime: &Runtime) -> anyhow::Result<bool> {
         let Some(etag) = &self.etag else { return Ok(false) };
-        let answer = ask(runtime, &self.url, Some(etag))
-            .with_context(|| format!("cannot ask for {} again", self.address()))?;
-        Ok(answer.status() == StatusCode::OK && header(&answer, ETAG) != Some(etag))
+        trying(&self.url, || {
+            let mut answer = ask(runtime, &self.url, Some(etag))?;
+            if answer.status() != StatusCode::OK || header(&answer, ETAG) == Some(etag) {
+                return Ok(false);
+            }
+            let (mut had, mut has) = (blake3::Hasher::new(), blake3::Hasher::new());
+            had.update_reader(File::open(&self.path)?)?;
+            copy(runtime, &mut answer, &mut has)?;
+            Ok(had.finalize() != has.finalize())
+        })
     }
 }
 
@@ -59,9 +67,13 @@ pub fn fetch(
     let url = Url::parse(address).map_err(|error| bad_input(format!("an address is no URL: {error}")))?;
     let shown = shown(&url);
     let slot = mirror.slot(&format!("{shown}?{}", url.query().unwrap_or_default()), shown.clone());
-    let mut pauses = PAUSES.into_iter();
+    trying(&url, || fetch_once(runtime, &slot, &url, is_unframed))
+}
+
+fn trying<T>(url: &Url, once: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let (mut pauses, shown) = (PAUSES.into_iter(), shown(url));
     loop {
-        let outcome = fetch_once(runtime, &slot, &url, is_unframed);
+        let outcome = once();
         match (&outcome, pauses.next()) {
             (Err(error), Some(pause)) if !is_bad_input(error) => {
                 tell(format_args!("fetching {shown} again: {error:#}"));
@@ -70,6 +82,15 @@ pub fn fetch(
             _ => return outcome.with_context(|| format!("cannot fetch {shown}, so nothing is saved")),
         }
     }
+}
+
+fn copy(runtime: &Runtime, answer: &mut Response, out: &mut impl Write) -> anyhow::Result<()> {
+    while let Some(piece) =
+        runtime.block_on(async { answer.chunk().await }).map_err(reqwest::Error::without_url)?
+    {
+        out.write_all(&piece)?;
+    }
+    Ok(())
 }
 
 fn client() -> anyhow::Result<Client> {
@@ -134,13 +155,11 @@ fn fetch_once(runtime: &Runtime, slot: &Slot, url: &Url, is_unframed: bool) -> a
              Fetch a compressed file, or pass --unframed",
         ));
     }
+    // A proxy may send its last chunk though the file has broken off.
+    let must_unpack = answer.content_length().is_none() && compression != Compression::None;
     let path = slot.fill(&name, (etag.clone(), &state), |file| {
-        while let Some(piece) =
-            runtime.block_on(async { answer.chunk().await }).map_err(reqwest::Error::without_url)?
-        {
-            file.write_all(&piece)?;
-        }
-        if !has_end && compression != Compression::None {
+        copy(runtime, &mut answer, file)?;
+        if must_unpack {
             file.rewind()?;
             io::copy(&mut compression.unpack(file), &mut io::sink()).map_err(|error| anyhow!("{error}"))?;
         }

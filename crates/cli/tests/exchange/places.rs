@@ -151,12 +151,21 @@ fn an_etag_stands_only_for_a_whole_file_at_one_address_that_has_not_changed_mean
             "latest.nt" => format!("302 Found\r\nLocation: /{night}\r\nContent-Length: 0\r\n\r\n"),
             "moving.nt" => {
                 *night += 1;
-                whole(&format!("ETag: \"{night}\"\r\n"), &triple("mixed"))
+                whole(&format!("ETag: \"{night}\"\r\n"), &triple(&night.to_string()))
+            }
+            "mirrored.nt" => {
+                *night += 1;
+                let file = whole(&format!("ETag: \"{night}\"\r\n"), &triple("same"));
+                if *night % 2 == 0 { file } else { "503 Busy\r\nContent-Length: 0\r\n\r\n".into() }
             }
             _ if head.contains("if-none-match") => "304 Same\r\n\r\n".into(),
             "a.nt.zst" => {
                 let sent = &packed[..packed.len() - usize::from(*night == 2)];
-                return [b"200 OK\r\nETag: \"1\"\r\n\r\n", sent].concat();
+                let head = format!(
+                    "200 OK\r\nETag: \"1\"\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n",
+                    sent.len()
+                );
+                return [head.as_bytes(), sent, b"\r\n0\r\n\r\n"].concat();
             }
             _ => whole("ETag: \"1\"\r\n", &triple(name)),
         };
@@ -171,6 +180,7 @@ fn an_etag_stands_only_for_a_whole_file_at_one_address_that_has_not_changed_mean
     *night.lock().unwrap() = 3;
     assert_eq!(release(&cluster, &[&archive]), (1, "packed".into()));
     refused(&cluster, &[&REPLACE[..], &[&moving]].concat(), 1, "has changed while");
+    assert_eq!(release(&cluster, &[&format!("http://{server}/mirrored.nt")]), (1, "same".into()));
 }
 
 #[test]

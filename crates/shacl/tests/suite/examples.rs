@@ -104,6 +104,7 @@ fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
         select(r#"{ SELECT $this (GROUP_CONCAT(STR(?a)) AS ?all) { BIND(:refused2 AS ?a) $this ?p ?a } GROUP BY $this ?a } FILTER STRENDS(?all, "2")"#),
         select(r#"{ SELECT $this (STR(?a) AS ?text) { $this :consent :refused { BIND(:refused2 AS ?a) } UNION { BIND(:refused AS ?a) } } GROUP BY $this ?a HAVING(COUNT(*) = 2) }"#),
         select(r#"{ SELECT $this { { SELECT DISTINCT $this ?a { $this :consent :refused { BIND(:refused2 AS ?a) } UNION { BIND(:refused AS ?a) } } } FILTER(STR(?a) != "") } GROUP BY $this HAVING(COUNT(*) = 1) }"#),
+        select(r#"{ SELECT $this { { SELECT DISTINCT $this ?a { $this :consent :refused { BIND(:refused2 AS ?a) } UNION { BIND(:refused3 AS ?a) } } ORDER BY ?a } FILTER(!STRENDS(STR(?a), "d")) } GROUP BY $this HAVING(COUNT(*) = 1) }"#),
         select(r#"{ BIND(:refused2 AS ?a) } { BIND(:refused3 AS ?a) } $this :consent ?a FILTER(STR(?a) != "")"#),
         select(r#"BIND(IRI(CONCAT(STR(:refused), "2")) AS ?a) $this :consent ?a"#),
         select(r#"$this :consent ?it FILTER(?it = IRI("http://e/refused2"))"#),

@@ -52,8 +52,10 @@ fn is_rows_without_quotes(record: &ByteRecord, delimiter: u8, width: usize) -> b
         return true;
     }
     let text = Vec::from_iter(record).join(&delimiter);
-    let mut lines = text.split(|it| *it == b'\n').filter(|it| !it.trim_ascii().is_empty());
-    lines.all(|line| memchr::memchr_iter(delimiter, line).count() + 1 == width)
+    let lines = Vec::from_iter(text.split(|it| *it == b'\n'));
+    // The first and the last have had a quote.
+    let is_blank = |at: usize| (1..lines.len() - 1).contains(&at) && lines[at].trim_ascii().is_empty();
+    (0..lines.len()).all(|at| is_blank(at) || memchr::memchr_iter(delimiter, lines[at]).count() + 1 == width)
 }
 
 /// A tab stays, since it shows that the line has not been split at its delimiter.

@@ -1,7 +1,7 @@
 //! One thread reads a table's files into batches of rows, and any thread then takes a batch apart.
 
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufReader, Cursor, Read};
 use std::path::{Path, PathBuf};
 
 use encoding_rs::Encoding;
@@ -67,22 +67,33 @@ impl Table {
         let name = path.to_string_lossy().to_ascii_lowercase();
         let (compression, name) = Compression::of_name(&name);
         let (ending, file) = (name.rsplit('.').next().unwrap_or_default(), File::open(path)?);
-        let text = |file| -> Box<dyn Read> {
+        let text = |file| -> Result<Box<dyn Read>> {
+            let (mut text, mut start) = (compression.unpack(file), Vec::new());
+            text.by_ref().take(3).read_to_end(&mut start)?;
+            let encoding = Encoding::for_bom(&start).map(|it| it.0).or(self.encoding);
             let mut decoder = DecodeReaderBytesBuilder::new();
-            let encoding = self.encoding.filter(|it| *it != encoding_rs::UTF_8);
-            // So that what is not UTF-8 is an error, and no U+FFFD. But beside an encoding, that would ignore the mark of UTF-8.
-            decoder.encoding(encoding).utf8_passthru(encoding.is_none()).strip_bom(true);
-            Box::new(decoder.bom_override(true).build(compression.unpack(file)))
+            // So that what is not UTF-8 is an error, and no U+FFFD.
+            decoder
+                .encoding(encoding.filter(|it| *it != encoding_rs::UTF_8))
+                .utf8_passthru(true)
+                .strip_bom(true);
+            Ok(Box::new(decoder.bom_override(true).build(Cursor::new(start).chain(text))))
         };
         match &self.kind {
             Kind::Columns if ["parquet", "pq"].contains(&ending) => {
                 parquet_in::read(self, file, take).map(|()| None)
             }
-            Kind::Columns => delimited::read(self, text(file), ["tsv", "tab"].contains(&ending), take),
+            Kind::Columns => delimited::read(self, text(file)?, ["tsv", "tab"].contains(&ending), take),
             Kind::Json { iterator } => {
                 let has_lines = ["jsonl", "ndjson"].contains(&ending);
-                json::read(self, iterator, BufReader::with_capacity(BATCH_BYTES, text(file)), has_lines, take)
-                    .map(|()| None)
+                json::read(
+                    self,
+                    iterator,
+                    BufReader::with_capacity(BATCH_BYTES, text(file)?),
+                    has_lines,
+                    take,
+                )
+                .map(|()| None)
             }
         }
     }

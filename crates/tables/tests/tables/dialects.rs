@@ -116,6 +116,14 @@ fn a_repeated_header_and_quotes_after_a_space_are_refused() {
 fn a_byte_order_mark_overrules_the_encoding() {
     let found = triples("\u{feff}id,text,ward\n1,Müller,a\n".as_bytes(), "; rml:encoding 'windows-1252'");
     assert_eq!(found.unwrap(), triples_of(&[["1", "Müller", "a"].map(str::to_owned)]));
+    let mixed = triples(b"\xef\xbb\xbfid,text,ward\n1,M\xfcller,a\n", "; rml:encoding 'windows-1252'");
+    assert!(mixed.unwrap_err().contains("it is not UTF-8"));
+}
+
+#[test]
+fn a_last_cell_may_end_with_a_line_break() {
+    let found = triples(b"id,text,ward\n1,a,\"b\n\"\n", "");
+    assert_eq!(found.unwrap(), triples_of(&[["1", "a", "b\n"].map(str::to_owned)]));
 }
 
 #[test]

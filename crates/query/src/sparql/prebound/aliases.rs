@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::mem::{replace, take};
 
 use oxrdf::{NamedNode, Variable};
+use spargebra::algebra::OrderExpression::{Asc, Desc};
 use spargebra::algebra::{
     AggregateExpression, AggregateFunction, Expression, Function, GraphPattern,
     PropertyPathExpression as Path,
@@ -178,14 +179,18 @@ impl Resolver<'_> {
         spelt.into_iter().for_each(|key| self.keep_spelling(group, key, chosen_spelling(key).into()));
     }
 
-    /// For a `DISTINCT` of the `selected` variables of `rows`. If those are ordered, they keep their order and lose their spellings.
-    fn leave_one_spelling(&mut self, rows: &mut GraphPattern, selected: &mut Vec<Variable>) {
+    /// For a `DISTINCT` of the `selected` variables of `rows`. If those are ordered by others, no group can stand for them.
+    fn leave_one_spelling(&mut self, rows: &mut GraphPattern, selected: &[Variable]) {
         let spellings = Vec::from_iter(selected.iter().flat_map(|it| self.spellings(it)));
         let keys = Vec::from_iter(selected.iter().filter(|it| !spellings.contains(it)).cloned());
-        if matches!(rows, GraphPattern::OrderBy { .. }) {
-            *selected = keys;
+        if let GraphPattern::OrderBy { inner, expression } = rows {
+            let mut read =
+                expression.iter().flat_map(|(Asc(key) | Desc(key))| Subtree::Expression(key).mentioned());
+            if read.all(|it| selected.contains(it)) {
+                self.leave_one_spelling(inner, selected);
+            }
         } else if keys.iter().any(|it| self.read.contains_key(it)) {
-            let inner = GraphPattern::Project { inner: take(rows).into(), variables: selected.clone() };
+            let inner = GraphPattern::Project { inner: take(rows).into(), variables: selected.into() };
             *rows =
                 GraphPattern::Group { inner: inner.into(), variables: keys.clone(), aggregates: Vec::new() };
             self.sample_spellings(rows, &keys);
