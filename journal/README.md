@@ -224,6 +224,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Room for releases, on disk and in memory](room-for-releases.md)
 - [What a read error means](unreadable-files.md)
 - [Quotes in tables: read exactly, or refuse](quotes-in-tables.md)
+- [The values of tables](values-of-tables.md)
 - [The main job on 200 machines, with 0.6](two-hundred-machines.md)
 - [Being late must make no more work](late-peers.md)
 - [The memory of the dataflow's links](memory-of-links.md)

@@ -48,8 +48,13 @@ impl Options {
     }
 
     /// The same, but it fails for a file in a folder such as `_temporary` or `_delta_log`. Beside that, the other files are not the table.
+    /// A name with `=` is a partition, as it is to Spark.
     fn judge(&self, path: &str) -> io::Result<bool> {
-        match path.rsplit('/').skip(1).find(|it| it.starts_with('_')).filter(|_| Self::default().takes(path))
+        match path
+            .rsplit('/')
+            .skip(1)
+            .find(|it| it.starts_with('_') && !it.contains('='))
+            .filter(|_| Self::default().takes(path))
         {
             Some(folder) => Err(io::Error::other(format!(
                 "it has the folder {folder}, so it may be the work of a job that has not finished, or a table that only its log explains. \

@@ -116,7 +116,9 @@ fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
     let last_bytes = bytes_in(format!("{backup}/chunks"));
     assert!(2 * last_bytes < 5 * first_bytes, "{last_bytes} for four batches, and {first_bytes} for two");
     catch_up(&cluster);
-    wait_until("the archive has let go of most", || bytes_in(format!("{archive}/chunks")) < last_bytes * 3);
+    wait_until("the archive has let go of most", || {
+        bytes_in(format!("{archive}/chunks")) < last_bytes * 9 / 4
+    });
     cluster.kill(0);
     cluster.tessera(&["salvage", &old, cluster.data(0).to_str().unwrap(), "--to", &salvaged]);
     for place in [backup, archive, salvaged] {

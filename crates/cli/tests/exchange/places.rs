@@ -216,7 +216,7 @@ fn a_folder_or_a_pipe_that_may_not_be_whole_or_in_order_is_refused() {
     refused(&cluster, &["ingest", &folder("job")], 2, "the folder _temporary");
     refused(&cluster, &["ingest", &folder("delta"), "--only", ".nt"], 2, "the folder _delta_log");
 
-    for name in ["bare/9.rdfp", "bare/10.rdfp", "padded/09.rdfp", "padded/10.rdfp"] {
+    for name in ["bare/9.rdfp", "bare/10.rdfp", "padded/_day=1/09.rdfp", "padded/_day=1/10.rdfp"] {
         file(&cluster, name, format!("A {}", triple(name)));
     }
     refused(&cluster, &["ingest", &folder("bare")], 2, "9.rdfp comes first");

@@ -69,11 +69,12 @@ fn a_tag_is_joined_with_lower_case_and_refused_beside_capitals() {
         "BIND(LANG(?l) AS ?t) MINUS { VALUES ?t { $OTHER } }",
         "VALUES ?t { $TAG } FILTER EXISTS { ?s :label ?other BIND(LANG(?other) AS ?t) }",
         "VALUES ?t { $TAG } { SELECT ?s (MIN(LANG(?l)) AS ?t) { ?s :label ?l } GROUP BY ?s }",
-        "BIND(LANG(?l) AS ?t) ?s :speaks|:writes ?t",
+        "BIND(LANG(?l) AS ?t) ?s :speaks|:signs ?t",
         "BIND(LANG(?l) AS ?t) { ?s :speaks ?spoken BIND(STR(?spoken) AS ?t) }",
         "BIND(LANG(?l) AS ?t) { SELECT ?s (MIN(?spoken) AS ?t) { ?s :speaks ?spoken } GROUP BY ?s }",
         "BIND(LANG(?l) AS ?t) GRAPH ?g { ?s :writes ?t }",
         "BIND(LANG(?l) AS ?t) { BIND(COALESCE(LANG(?none), $TAG) AS ?t) }",
+        "BIND(LANG(?l) AS ?t) OPTIONAL { :us :writes ?t } FILTER(?t = 'en-gb') ?s :speaks ?t",
         ". ?s :speaks ?t MINUS { :us :label ?m BIND(LANG(?m) AS ?t) }",
         "BIND(IRI(CONCAT('x:', LANG(?l))) AS ?t) FILTER EXISTS { ?t :is :language }",
     ] {
@@ -86,7 +87,7 @@ fn a_tag_is_joined_with_lower_case_and_refused_beside_capitals() {
             let ask = |query: &str| ask(&closure, View::Expanded, LIMITS, query);
             let pattern =
                 pattern.replace("$TAG", &format!("'{tag}'")).replace("$OTHER", &format!("'{other}'"));
-            match (ask(&format!("SELECT DISTINCT ?s {{ ?s :label ?l {pattern} }}")), tag) {
+            match (ask(&format!("SELECT ?s {{ ?s :label ?l {pattern} }}")), tag) {
                 (Ok(rows), "en-gb") => assert_eq!(rows, ["<http://e/uk>"], "{pattern}"),
                 (Err(Error::BadQuery(why)), "en-GB") if why.contains("write LCASE(LANG(...))") => {}
                 (other, _) => panic!("{pattern} with {tag}: {other:?}"),
