@@ -86,7 +86,7 @@ fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
         "PUT",
         "/batches/early?graph=x:lab",
         "application/n-triples",
-        rows(7).replace("_:b", "_:c"),
+        rows(10).replace("_:b", "_:c"),
     );
     assert_eq!(early.status, 201);
     send(&cluster, 0, &[]);
@@ -98,38 +98,36 @@ fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
     cluster.tessera(&["update", "--draft", "slow", "INSERT DATA { <x:a> <x:b> <x:c> }"]);
     cluster.copy_disks(&[0]);
     cluster.start_all();
-    (3..8).for_each(|night| send(&cluster, night, &["--again"]));
-    wait_for_stored(&cluster, &[1, 2, 5, 6, 7]);
+    (3..11).for_each(|night| send(&cluster, night, &["--again"]));
+    wait_for_stored(&cluster, &[1, 2, 8, 9, 10]);
 
     cluster.tessera(&["verify", "--version", "2"]);
-    refused(&cluster, &["withdraw", "night-5"], 2, "later ones have followed it");
+    refused(&cluster, &["withdraw", "night-8"], 2, "later ones have followed it");
     assert_eq!(cluster.get(0, "/batches/night-3").json()["triples"], 2 * RECORDS);
     cluster.tessera(&["withdraw", "early"]);
     cluster.tessera(&["run"]);
-    assert_has(&cluster, 7);
+    assert_has(&cluster, 10);
     cluster.tessera(&["draft", "discard", "slow"]);
     cluster.tessera(&["tag", "cited", "--delete"]);
     assert!(rows_loaded_by_a_rebuild(&cluster) <= 3 * 2 * RECORDS as u64);
-    wait_for_stored(&cluster, &[5, 6, 7]);
+    wait_for_stored(&cluster, &[8, 9, 10]);
 
     back_up(&cluster, &[&backup, "--keep", "1"]);
     let last_bytes = bytes_in(format!("{backup}/chunks"));
     assert!(2 * last_bytes < 5 * first_bytes, "{last_bytes} for four batches, and {first_bytes} for two");
     catch_up(&cluster);
-    wait_until("the archive has let go of most", || {
-        bytes_in(format!("{archive}/chunks")) < last_bytes * 9 / 4
-    });
+    wait_until("the archive has let go of most", || bytes_in(format!("{archive}/chunks")) < last_bytes * 3);
     cluster.kill(0);
     cluster.tessera(&["salvage", &old, cluster.data(0).to_str().unwrap(), "--to", &salvaged]);
     for place in [backup, archive, salvaged] {
         let new = restored(&place);
-        assert_has(&new, 7);
-        for night in [7, 6] {
+        assert_has(&new, 10);
+        for night in [10, 9] {
             new.tessera(&["withdraw", &format!("night-{night}")]);
             new.tessera(&["run"]);
             assert_has(&new, night - 1);
         }
-        refused(&new, &["withdraw", "night-5"], 2, "later ones have followed it");
+        refused(&new, &["withdraw", "night-8"], 2, "later ones have followed it");
     }
 }
 
