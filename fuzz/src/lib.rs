@@ -112,6 +112,7 @@ pub fn lone_node(data: &Path) -> Config {
         purge_grace: never,
         collect_after: never,
         volume_records: 4096,
+        chain_releases: 64,
         grid_from: 32,
         portion_triples: u64::MAX,
         allowed_hosts: Vec::new(),

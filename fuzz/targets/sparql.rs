@@ -30,6 +30,8 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         has_all_graphs: true,
         moves_to_new_nodes: true,
         source_graphs: Vec::new(),
+        source_iris: Vec::new(),
+        names_graphs: true,
         now: UNIX_EPOCH,
         made: Default::default(),
         is_last: false,
