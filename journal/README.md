@@ -212,6 +212,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [What a preview shows](previews.md)
 
 ## Mending 0.6
+- [The first mends: what was found, what it cost, and what is weak](first-mends-of-0.6.md)
 - [A batch says what it does](what-a-batch-does.md)
 - [A release follows its parent](parents-of-releases.md)
 - [What is noted for corrections, and when](notes-for-corrections.md)
