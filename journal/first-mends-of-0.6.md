@@ -11,8 +11,8 @@ A review of 0.6 (197bf4c5) left 193 reproductions of new bugs, 50 of them of the
 | the review: restores and backups | 20 | 19 | 1 |
 | the review: disks and shared steps | 22 | 17 | 5 |
 | the review: queries, tables and clients | 46 | 31 | 15 |
-| three independent tests of 0.6, of 35 to 55 minutes | 31 | 14 | 17 |
-| three independent tests of the fixes, of 15 to 20 minutes | 25 | 18 | 7 |
+| three independent tests of 0.6, of 33 to 51 minutes | 31 | 14 | 17 |
+| three independent tests of the fixes, of 12 to 20 minutes | 25 | 18 | 7 |
 
 None of the review's 50 is open. Eight of the erasure's scripts needed their scene changed to allow a refusal, which an independent test has reviewed.
 **13 of the last 25 came from the fixes,** which is worse than the third of the time before. Nearly all were a fix that refused or kept too much in a case that its author had not pictured: mirrors with their own ETags, a partition called `_load_date=`,
@@ -37,8 +37,8 @@ That job has no dumps, filter, corrections or queries, which is where the mends 
 - A patch of one row to a source of 1,000 graphs with names of 2 kB takes over a second.
 
 ## The older reproductions
-Of the 402 that ran to an end, 393 pass. Two show known bugs of confined writers, and six need the binary of 0.3 or 0.4.
-`operations-late-settings-undo-newer` finds a proposal by its place in a packet, which has moved by two bytes. With `@ih,48` it passes. Twelve did not run, nearly all of them those that need idle cores.
+Of the 401 that ran to an end, 390 pass. Two show known bugs of confined writers, and eight need the binary of 0.3 or 0.4.
+`operations-late-settings-undo-newer` finds a proposal by its place in a packet, which has moved by two bytes. With `@ih,48` it passes. Seven did not run or end: those that need idle cores, and one of a large catalog.
 
 ## Tests that are weaker than they should be
 - The model of writes repeats a publication with `--force` if it is refused for a new conflict, and does not judge that conflict. It sends no delayed requests, and lowers only two limits.
