@@ -69,6 +69,8 @@ pub struct AttemptStatistics {
     member_seconds: BTreeMap<NodeId, [f64; 2]>,
     /// How long each member has at least held up the run. Rounds are saved side by side, so one stall shows in several saves.
     delay_seconds: BTreeMap<NodeId, f64>,
+    /// How many rounds in a row have just been passed over.
+    passed_over: u32,
     lags: BTreeMap<NodeId, Lag>,
     phase_seconds: Vec<(&'static str, f64)>,
     written_bytes: u64,
@@ -95,6 +97,7 @@ impl AttemptStatistics {
             work: BTreeMap::new(),
             member_seconds: BTreeMap::new(),
             delay_seconds: BTreeMap::new(),
+            passed_over: 0,
             lags: BTreeMap::new(),
             phase_seconds: Vec::new(),
             written_bytes: 0,
@@ -233,6 +236,9 @@ impl AttemptStatistics {
         }
         let work = |costs: &Costs| median(costs.work.iter().map(|work| *work as f64));
         let typical_work = median(reports.values().map(work));
+        // Only so many saves can be under way at once, if each covers as many rounds as this one.
+        let side_by_side = f64::from((UNSAVED_ROUNDS_MAX / (self.passed_over + 1)).max(1));
+        self.passed_over = if saves.is_empty() { self.passed_over + 1 } else { 0 };
         let mut delays = BTreeMap::new();
         for node in BTreeSet::from_iter(reports.keys().chain(saves.keys())) {
             let working = reports.get(node).map_or(0.0, |costs| {
@@ -245,7 +251,7 @@ impl AttemptStatistics {
             let saving = median(saves.get(node).into_iter().flatten().copied());
             let sums = self.member_seconds.entry(*node).or_default();
             *sums = [sums[0] + working, sums[1] + saving];
-            delays.insert(*node, working.max(saving / f64::from(UNSAVED_ROUNDS_MAX)));
+            delays.insert(*node, working.max(saving / side_by_side));
         }
         let typical_delay = median(delays.values().copied());
         for (node, delay) in delays {
@@ -348,4 +354,17 @@ fn a_stall_that_is_over_makes_no_straggler() {
         statistics.fill_in(&mut Checkpoint { round: rounds.len() as u32 - 1, ..Checkpoint::default() });
         assert_eq!(statistics.straggler.is_some(), is_straggler, "{case}");
     }
+}
+
+#[test]
+fn a_save_that_overlaps_no_other_counts_in_full() {
+    let mut statistics = AttemptStatistics::new(&Catalog::default(), Slot::Live);
+    for (round, member) in (0..48).map(|it| (it / 3, it % 3)) {
+        let homes = (0..3).filter(|_| round % 2 == 1);
+        let save_seconds = homes.map(|to| (NodeId(to), if to == 2 { 1.5 } else { 0.0 })).collect();
+        statistics.add(round, NodeId(member), Costs { save_seconds, ..Costs::default() });
+    }
+    statistics.fill_in(&mut Checkpoint { round: 15, ..Checkpoint::default() });
+    let verdict = statistics.straggler.map(|it| (it.node, it.cost));
+    assert_eq!(verdict, Some((NodeId(2), Duration::from_secs(12))));
 }
