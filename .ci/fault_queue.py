@@ -50,21 +50,22 @@ def main(binaries: Path) -> bool:
     queue = commands(binaries)
     expected: dict[str, float] = json.loads((HERE / "fault-seconds.json").read_text())
     seconds: dict[str, int] = {}
+    failures: list[str] = []
 
-    def passes(name: str) -> bool:
+    def run(name: str) -> None:
         began = time.monotonic()
         done = subprocess.run(queue[name], cwd=ROOT, capture_output=True, text=True, errors="replace", check=False)
         seconds[name] = round(time.monotonic() - began)
-        verdict, details = ("FAILED", f"\n{done.stdout}{done.stderr}") if done.returncode else ("ok", "")
-        print(f"{verdict:6} {name}, {seconds[name]} s{details}", flush=True)
-        return done.returncode == 0
+        print(f"{'FAILED' if done.returncode else 'ok':6} {name}, {seconds[name]} s", flush=True)
+        if done.returncode:
+            failures.append(f"{name}\n{done.stdout}{done.stderr}")
 
     names = sorted(queue, key=lambda name: expected.get(name, float("inf")), reverse=True)
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_RUN)) as pool:
-        failed = [name for name, passed in zip(names, pool.map(passes, names), strict=True) if not passed]
+        list(pool.map(run, names))
     (binaries / "fault-seconds.json").write_text(json.dumps(seconds, indent=0, sort_keys=True) + "\n")
-    print(f"{len(names) - len(failed)} of {len(names)} went as they should", *failed, sep="\n  failed: ")
-    return not failed
+    print(f"{len(names) - len(failures)} of {len(names)} went as they should", *failures, sep="\n  failed: ")
+    return not failures
 
 
 if __name__ == "__main__":
