@@ -46,7 +46,7 @@ Of the 401 that ran to an end, 390 pass. Two show known bugs of confined writers
 - Three of the adapted scripts of erasure no longer reach their first mechanism once the release is refused.
 - The check of the promises had never drained a node: it sent an address for a number, and got 400. It does now.
 - `copies::uploads_pass_over_a_node…` failed once under a load of 118, for an unknown cause.
-- `stages::tasks_end_with_their_query_and_leave_room_for_others` failed in one of three runs of CI: a small spread query ran out of its 60 s beside an endless one. The cause is not known.
+- `stages::tasks_end_with_their_query_and_leave_room_for_others` failed in one of three runs of CI: a small spread query ran out of its 60 s beside an endless one. [It was a livelock](bugs/query-starves-beside-endless-one.md).
   With 24 copies at once and a limit of 20 s, it failed or was cut off on the binary of 0.6 as well as on this one. Those failures were not read, so they may be the load's.
 - A test's bound on the archive's size had come to allow all that was sent, when folds began to keep one more release. Making the bound strict failed, since the archive may keep 2.5 times what is in use. The test now sends more releases.
 

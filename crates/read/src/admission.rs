@@ -129,6 +129,11 @@ impl Admission {
         self.tasks.enter(sender, TASK_QUEUE_TIME_MAX).await
     }
 
+    /// Returns when it would have been the sender's turn for a task.
+    pub async fn room_for_task(&self, sender: SenderId) {
+        drop(self.tasks.enter(sender, Duration::MAX).await);
+    }
+
     /// Since this was last asked.
     pub fn has_had_query(&self) -> bool {
         self.has_had_query.swap(false, Relaxed)

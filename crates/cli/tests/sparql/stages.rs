@@ -92,6 +92,15 @@ fn tasks_end_with_their_query_and_leave_room_for_others() {
 }
 
 #[test]
+fn a_query_that_finds_no_place_for_its_tasks_always_does_them_itself() {
+    let cluster = with_groups([SPREAD; 3]);
+    let _client = begin_endless(&cluster);
+    for node in [1, 2, 0].repeat(3) {
+        assert_eq!(rows(&cluster, node, "", GROUPS), groups());
+    }
+}
+
+#[test]
 fn a_purge_leaves_nothing_that_was_spilled() {
     let cluster = with_groups([SPREAD; 3]);
     let _client = begin_endless(&cluster);

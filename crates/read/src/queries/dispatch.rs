@@ -2,7 +2,7 @@
 //!
 //! A task is in one place at a time, either waiting or awaited from one node, so its output is taken once however often it is run.
 //! Nodes take tasks as they have slots: first those of their own partitions, then those whose copy they hold. So a slow node gets
-//! fewer. The query also has one slot of its own, for what other nodes have been too busy for. On a small node that is its only one.
+//! fewer. The query also has one slot of its own, for [what other nodes are too busy for](super::waiting). On a small node that is its only one.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +27,8 @@ use super::leases::{Leases, QueryInfo, Renew};
 use super::shared::Queries;
 use super::spill;
 use super::spill::SpillError;
-use super::tasks::{RunTask, TaskFailure, TaskKind, run};
+use super::tasks::{AwaitRoom, RunTask, TaskFailure, TaskKind, run};
+use super::waiting::{Taker, Waiting, WaitingTask};
 use crate::admission::task_permits;
 use crate::gate::SenderId;
 use crate::versions::{Replicas, too_late};
@@ -153,7 +154,7 @@ impl<'a> Dispatch<'a> {
             clock: self.clock,
             kind,
             plan: plan.into_vec().into(),
-            waiting: Mutex::new(waiting.collect()),
+            waiting: Mutex::new(Waiting::new(waiting.collect())),
             has_changed: Notify::new(),
             outputs: sender,
         });
@@ -260,18 +261,9 @@ struct TaskQueue {
     clock: Clock,
     kind: TaskKind,
     plan: Bytes,
-    waiting: Mutex<Vec<WaitingTask>>,
+    waiting: Mutex<Waiting>,
     has_changed: Notify,
     outputs: mpsc::Sender<Result<Bytes, Error>>,
-}
-
-struct WaitingTask {
-    share: Bytes,
-    /// The nodes that have its partition. If there are none, any node will do.
-    holders: Vec<NodeId>,
-    /// Whether a node has sent it back.
-    is_overdue: bool,
-    tries: usize,
 }
 
 /// The right to have one task at a time on a node.
@@ -286,46 +278,74 @@ struct TaskSlot {
 
 impl TaskQueue {
     async fn serve(self: Arc<Self>, slot: TaskSlot) {
-        while let Some(mut task) = slot.lost.run_until_cancelled(self.take(&slot)).await {
+        while let Some(task) = slot.lost.run_until_cancelled(self.take(&slot)).await {
             let outcome = match slot.lost.run_until_cancelled(self.run(&slot, &task)).await.flatten() {
                 Some(Ok(output)) => Ok(output),
                 Some(Err(TaskFailure::Final(error))) => Err(error),
                 Some(Err(TaskFailure::Interrupted(why))) if task.tries + 1 == TRIES_MAX => {
                     Err(Error::Unavailable(why))
                 }
-                not_done => {
-                    let has_failed = matches!(not_done, Some(Err(TaskFailure::Interrupted(_))));
-                    (task.is_overdue, task.tries) = (true, task.tries + usize::from(has_failed));
-                    self.waiting.lock().push(task);
-                    self.has_changed.notify_waiters();
-                    sleep(if has_failed { RETRY_AFTER } else { Duration::ZERO }).await;
+                Some(Err(TaskFailure::Interrupted(_))) => {
+                    self.change(|waiting| waiting.put_back(WaitingTask { tries: task.tries + 1, ..task }));
+                    sleep(RETRY_AFTER).await;
                     continue;
+                }
+                Some(Err(TaskFailure::Busy)) => {
+                    self.change(|waiting| {
+                        waiting.put_back(task);
+                        waiting.note_full(slot.worker);
+                    });
+                    slot.lost.run_until_cancelled(self.await_room(&slot)).await;
+                    self.change(|waiting| waiting.note_room(slot.worker));
+                    continue;
+                }
+                None => {
+                    self.change(|waiting| waiting.put_back(task));
+                    break;
                 }
             };
             drop(self.outputs.send(outcome).await);
         }
-        self.waiting.lock().iter_mut().for_each(|task| task.holders.retain(|&holder| holder != slot.worker));
+        self.change(|waiting| waiting.note_lost(slot.worker));
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Waiting)) {
+        change(&mut self.waiting.lock());
         self.has_changed.notify_waiters();
     }
 
     /// Waits for a task that suits `slot`.
     async fn take(&self, slot: &TaskSlot) -> WaitingTask {
-        let rank = |task: &WaitingTask| match task.holders.iter().position(|&holder| holder == slot.worker) {
-            position if slot.is_own && task.is_overdue => position.or(Some(usize::MAX)),
-            _ if slot.is_own && !self.queries.versions.admission.fits_one_task => None,
-            position => position.or(task.holders.is_empty().then_some(usize::MAX)),
+        let taker = match slot.is_own {
+            true => Taker::Own { node: slot.worker, is_alone: self.queries.versions.admission.fits_one_task },
+            false => Taker::Shared(slot.worker),
         };
+        let mut has_waited = false;
         loop {
             let change = pin!(self.has_changed.notified());
             {
                 let mut waiting = self.waiting.lock();
-                if let Some((_, best)) =
-                    (0..waiting.len()).filter_map(|at| Some((rank(&waiting[at])?, at))).min()
-                {
-                    return waiting.remove(best);
+                if let Some(task) = waiting.take(taker) {
+                    // The others have left those to it while it was idle.
+                    if slot.is_own && has_waited && waiting.has_overdue() {
+                        self.has_changed.notify_waiters();
+                    }
+                    return task;
                 }
             }
             change.await;
+            has_waited = true;
+        }
+    }
+
+    /// Returns once the node has had a place for this query's sender, or is lost.
+    async fn await_room(&self, slot: &TaskSlot) {
+        let (node, query) = (&self.queries.versions.node, self.clock.0);
+        let call = AwaitRoom(query.sender);
+        if node.network.is_own_name(slot.to.name) {
+            call.answer(self.queries.clone()).await;
+        } else if node.network.call(&slot.to, &call, query.time_limit).await.is_err() {
+            slot.lost.cancel();
         }
     }
 

@@ -15,6 +15,7 @@ mod spill;
 mod supervisor;
 mod tasks;
 mod update;
+mod waiting;
 
 use std::sync::Arc;
 
@@ -40,6 +41,8 @@ pub(crate) fn start(versions: &Arc<Versions>) -> Arc<Queries> {
     let queries = Arc::new(Queries::new(versions));
     let worker = queries.clone();
     versions.node.network.handle(move |task| tasks::run(worker.clone(), task, true));
+    let worker = queries.clone();
+    versions.node.network.handle(move |wait: tasks::AwaitRoom| wait.answer(worker.clone()));
     let stand_in = queries.clone();
     versions.node.network.handle(move |look_up| stand_in.clone().answer_for_another(look_up));
     spill::start(&queries.leases);

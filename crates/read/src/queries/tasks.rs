@@ -17,6 +17,7 @@ use super::sandboxed::{ReadGrant, SandboxCall};
 use super::shared::Queries;
 use super::supervisor::Supervisor;
 use crate::admission::Weight;
+use crate::gate::SenderId;
 use crate::versions::catch_up;
 
 /// What a task is a part of, which says how to read its plan and its share.
@@ -38,6 +39,22 @@ pub(super) struct RunTask {
 impl tessera_peer::Call for RunTask {
     const NAME: &'static str = "read.task";
     type Reply = Result<Bytes, TaskFailure>;
+}
+
+/// Waits in the queue for a place without bringing a task, which another slot may do meanwhile.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AwaitRoom(pub SenderId);
+
+impl tessera_peer::Call for AwaitRoom {
+    const NAME: &'static str = "read.await-room";
+    const ENDS_WITH_CALLER: bool = true;
+    type Reply = ();
+}
+
+impl AwaitRoom {
+    pub async fn answer(self, queries: Arc<Queries>) {
+        queries.versions.admission.room_for_task(self.0).await;
+    }
 }
 
 /// Why a task has no output.
