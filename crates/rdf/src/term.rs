@@ -47,6 +47,13 @@ impl Terms {
         self.ends.push(self.text.len());
     }
 
+    /// Removes all terms, and keeps their room.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.text.clear();
+        self.ends.clear();
+    }
+
     /// The term at `position`.
     #[inline]
     pub fn get(&self, position: usize) -> &[u8] {

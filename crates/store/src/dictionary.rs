@@ -23,17 +23,19 @@ use crate::{
     Entry, Error, Id, Reader, SortedRun, SortedRunWriter, Span, Table,
     blocks::{Blocks, ReadAhead},
     contents::{Contents, SectionWriter},
-    frames::RecordWriter,
+    frames::BlockWriter,
     gallop,
     id::TERMS_MAX,
     symbols::Unpacker,
     table::Finger,
-    term_list::{DistinctTerms, Key, TermList},
+    term_list::{DistinctTerms, Key, Listed, TermList},
 };
 
-const BLOCK_BYTES: usize = 2 << 10;
+const PLAIN_BLOCK_BYTES: usize = 2 << 10;
 /// Reading a term passes over those before it in its block.
-const BLOCK_TERMS_MAX: u32 = 128;
+const PLAIN_BLOCK_TERMS_MAX: usize = 128;
+/// With so many terms, each kind gets a table of its own, since the symbols of labels are not those of prose.
+const OWN_TABLES_TERMS_MIN: usize = 1 << 14;
 /// Less text is not worth a table of symbols.
 const PACKED_BYTES_MIN: usize = 16 << 10;
 const TERMS_READ_AT_ONCE: usize = 1 << 16;
@@ -67,7 +69,7 @@ impl Span {
 
 impl Dictionary {
     pub(crate) fn list_in(&self, out: &mut SectionWriter) -> io::Result<()> {
-        out.coding(0);
+        out.coding(1);
         out.value(&self.sequences);
         out.table(&self.firsts)?;
         out.table(&self.tables)?;
@@ -76,7 +78,7 @@ impl Dictionary {
     }
 
     pub(crate) fn listed_in(contents: &mut impl Contents) -> Option<Self> {
-        contents.coding(0)?;
+        contents.coding(1)?;
         Some(Self {
             sequences: contents.value()?,
             firsts: contents.table(<[_]>::is_sorted)?,
@@ -100,43 +102,23 @@ impl Dictionary {
         is_new: impl Fn(usize) -> bool + Copy,
         compress: bool,
     ) -> Self {
-        let new = || list.terms.iter().enumerate().filter(move |&(position, _)| is_new(position));
-        let (mut buffer, mut text_bytes) = (Vec::new(), 0);
-        let is_large = compress
-            && new().any(|(_, term)| {
-                text_bytes += list.text(term, &mut buffer).len() + 1;
-                text_bytes >= PACKED_BYTES_MIN
-            });
-        let mut records = is_large.then(|| RecordWriter::train(list, new().map(|(_, term)| term)));
-        let mut text = Blocks::with_capacity(new().map(|(_, term)| list.body(term).len() + 2).sum());
-        text.push(&records.as_ref().map(RecordWriter::table).unwrap_or_default());
-
-        let (mut firsts, mut block) = (Table::from_iter([first_sequence]), Vec::new());
-        let (mut sequences, mut valued) = (vec![None; list.terms.len()], Vec::new());
-        let (mut sequence, mut block_end) = (first_sequence, 0);
-        for (position, term) in new() {
-            if block.is_empty() {
-                firsts.push(sequence);
-                block_end = sequence + BLOCK_TERMS_MAX;
-            }
-            match &mut records {
-                Some(records) => records.write(term, &mut block),
-                None => append(list.text(term, &mut buffer), &mut block),
-            }
+        let (mut sequences, mut valued, mut new) = (vec![None; list.terms.len()], Vec::new(), Vec::new());
+        let (mut sequence, mut buffer) = (first_sequence, Vec::new());
+        for (position, term) in list.terms.iter().enumerate().filter(|&(position, _)| is_new(position)) {
+            new.push(term);
             if term.is_typed {
                 valued.extend(ValueKey::of(list.text(term, &mut buffer)).map(|key| by_value(key, sequence)));
             }
             sequence += 1;
             sequences[position] = NonZero::new(sequence);
-            if block.len() >= BLOCK_BYTES || sequence == block_end {
-                text.push(&block);
-                block.clear();
-            }
         }
-        if !block.is_empty() {
-            text.push(&block);
+        let text = Blocks::with_capacity(new.iter().map(|term| list.body(term).len() + 2).sum());
+        let mut whole = Self { sequences: first_sequence..first_sequence, text, ..Self::default() };
+        let has_own_tables = new.len() >= OWN_TABLES_TERMS_MIN && new.is_sorted_by_key(|term| term.kind);
+        for terms in new.chunk_by(|a, b| !has_own_tables || a.kind == b.kind) {
+            whole.add_text(list, terms, compress);
         }
-        text.shrink_to_fit();
+        whole.text.shrink_to_fit();
 
         let numbered = |key: &Key| Some((key.hash(), sequences[key.position()]?.get() - 1));
         let mut hashed = Vec::from_iter(list.keys.iter().filter_map(numbered));
@@ -146,8 +128,38 @@ impl Dictionary {
         };
         valued.sort_unstable();
         let index = hashed.into_iter().map(entry).chain(valued).collect();
-        let (sequences, tables) = (first_sequence..sequence, Table::from_iter([0]));
-        Self { sequences, firsts, tables, text, index, unlisted: None }
+        Self { index, ..whole }
+    }
+
+    /// Appends a table, and the blocks of some `terms` of a `list`.
+    fn add_text(&mut self, list: &DistinctTerms, mut terms: &[&Listed], compress: bool) {
+        let (mut buffer, mut block, mut text_bytes) = (Vec::new(), Vec::new(), 0);
+        let is_large = compress
+            && terms.iter().any(|term| {
+                text_bytes += list.text(term, &mut buffer).len() + 1;
+                text_bytes >= PACKED_BYTES_MIN
+            });
+        let mut writer = is_large.then(|| BlockWriter::train(list, terms));
+        self.tables.push(self.text.len());
+        self.firsts.push(self.sequences.end);
+        self.text.push(&writer.as_ref().map(BlockWriter::table).unwrap_or_default());
+        while let left @ 1.. = terms.len() {
+            block.clear();
+            match &mut writer {
+                Some(writer) => writer.write(&mut terms, &mut block),
+                None => {
+                    while block.len() < PLAIN_BLOCK_BYTES
+                        && left - terms.len() < PLAIN_BLOCK_TERMS_MAX
+                        && let Some(term) = terms.split_off_first()
+                    {
+                        append(list.text(term, &mut buffer), &mut block);
+                    }
+                }
+            }
+            self.firsts.push(self.sequences.end);
+            self.text.push(&block);
+            self.sequences.end += (left - terms.len()) as u32;
+        }
     }
 
     /// Joins dictionaries that follow one another. Their text is copied as it is.
@@ -266,7 +278,7 @@ impl Dictionary {
                     self.text.prefetch(self.text.place_of(*next, &mut ahead), &mut ahead)
                 });
                 self.text.announce(self.blocks_of(wanted).map(|(block, _)| block), &mut ahead);
-                let (mut rest, mut stored, mut next) = (&bytes[..], None, sequences.start);
+                let (mut rest, mut stored, mut next) = (unpacker.open(&bytes)?, None, sequences.start);
                 while let Some(&term) = wanted.first().filter(|it| it.0 < sequences.end) {
                     if let Some(skipped) = term.0.checked_sub(next) {
                         (stored, next) = (unpacker.take(&mut rest, skipped), term.0 + 1);

@@ -1,14 +1,19 @@
 //! Chooses the frames that a dictionary keeps, and writes its terms with them.
 //!
-//! The frames that save most are kept. A term with another frame takes a shorter one, or none, and is packed again.
+//! The frames that save most are kept. A term with another frame takes a shorter one, or none.
 
 use std::cmp::Reverse;
 
 use fsst::{Compressor, ESCAPE_CODE};
 use hashbrown::HashMap;
-use tessera_rdf::packing::{Alphabet, Frame, append};
+use tessera_rdf::{
+    Kind,
+    packing::{Alphabet, Frame},
+};
 
 use crate::{
+    HOLE,
+    stems::Gathered,
     symbols,
     term_list::{DistinctTerms, Listed},
 };
@@ -17,8 +22,10 @@ use crate::{
 const FRAMES_BYTES_MAX: [usize; 4] = [4 << 10, 8 << 10, 11 << 10, 12 << 10];
 /// What a term saves, roughly, if its frame is kept with its stem.
 const STEM_SAVES_BYTES: usize = 2;
-const SAMPLED_TERMS: usize = 2048;
-/// Of each.
+const SAMPLED_GROUPS: usize = 128;
+/// So many neighbours show what their stem is.
+const SAMPLED_TOGETHER: usize = 16;
+/// Of each term.
 const SAMPLED_BYTES_MAX: usize = 2048;
 
 /// What becomes of a frame of the list.
@@ -30,77 +37,77 @@ struct Choice<'a> {
     rest: Frame<'a>,
 }
 
-/// Writes the records of some terms of a list.
-pub(crate) struct RecordWriter<'a> {
+/// Writes the blocks of some terms of a list.
+pub(crate) struct BlockWriter<'a> {
     list: &'a DistinctTerms,
     /// In the order of their numbers. The first is empty.
     kept: Vec<Frame<'a>>,
     choices: Vec<Choice<'a>>,
     symbols: Option<Compressor>,
+    gathered: Gathered,
     buffer: Vec<u8>,
 }
 
-impl<'a> RecordWriter<'a> {
+impl<'a> BlockWriter<'a> {
     /// For these `terms` of the `list`.
-    pub fn train(list: &'a DistinctTerms, terms: impl Iterator<Item = &'a Listed> + Clone) -> Self {
+    pub fn train(list: &'a DistinctTerms, terms: &[&Listed]) -> Self {
         let mut counts = vec![0; list.frames.len()];
-        terms.clone().for_each(|term| counts[term.frame as usize] += 1);
+        terms.iter().for_each(|term| counts[term.frame as usize] += 1);
         let (kept, choices) = choose(list, counts);
-        let mut writer = Self { list, kept, choices, symbols: None, buffer: Vec::new() };
+        let (symbols, gathered, buffer) = Default::default();
+        let mut writer = Self { list, kept, choices, symbols, gathered, buffer };
 
-        let others = terms.filter(|term| !writer.stays_packed(term));
-        let (step, mut buffer) = (others.clone().count().div_ceil(SAMPLED_TERMS).max(1), Vec::new());
-        let start = |term| writer.text(term, &mut buffer).iter().take(SAMPLED_BYTES_MAX).copied().collect();
-        let mut sample: Vec<Vec<u8>> = others.step_by(step).map(start).collect();
-        sample.retain(|body| Alphabet::of(body) == Alphabet::Text);
+        let stays_code = |term: &Listed| {
+            term.alphabet != Alphabet::Text && writer.choices[term.frame as usize].rest.bytes() == 0
+        };
+        let groups = terms.chunks(SAMPLED_TOGETHER).filter(|group| !group.iter().all(|it| stays_code(it)));
+        let (groups, mut sample) = (Vec::from_iter(groups), Vec::new());
+        for group in groups.iter().step_by(groups.len().div_ceil(SAMPLED_GROUPS).max(1)) {
+            let mut left = *group;
+            while !left.is_empty() {
+                writer.gather(&mut left);
+                writer.gathered.for_each_body(|body| {
+                    if Alphabet::of(body) == Alphabet::Text {
+                        sample.push(body[..body.len().min(SAMPLED_BYTES_MAX)].to_vec());
+                    }
+                });
+            }
+        }
         writer.symbols =
             (!sample.is_empty()).then(|| Compressor::train(&sample.iter().map(Vec::as_slice).collect()));
         writer
     }
 
-    /// What a reader of the records needs.
+    /// What a reader of the blocks needs.
     pub fn table(&self) -> Vec<u8> {
         symbols::table(self.symbols.as_ref(), &self.kept)
     }
 
-    /// Appends the record of one of the terms to a `block`.
-    #[inline]
-    pub fn write(&mut self, term: &Listed, block: &mut Vec<u8>) {
-        let frame = self.choices[term.frame as usize].number;
-        if self.stays_packed(term) {
-            term.alphabet.write_head(frame, term.letters as usize, block);
-            return append::<32>(self.list.bodies_from(term), self.list.body(term).len(), block);
-        }
-        let mut buffer = std::mem::take(&mut self.buffer);
-        let body = self.text(term, &mut buffer);
-        match (Alphabet::of(body), &self.symbols) {
-            (Alphabet::Text, symbols) => {
-                let escaped = || body.iter().flat_map(|&byte| [ESCAPE_CODE, byte]).collect();
-                let codes = symbols.as_ref().map_or_else(escaped, |symbols| symbols.compress(body));
-                Alphabet::Text.write_head(frame, codes.len(), block);
-                block.extend_from_slice(&codes);
-            }
-            (alphabet, _) => {
-                alphabet.write_head(frame, alphabet.letters(body), block);
-                alphabet.pack(body, block);
-            }
-        }
-        self.buffer = buffer;
+    /// Takes some off the start of `terms`, and replaces `block` with them.
+    pub fn write(&mut self, terms: &mut &[&Listed], block: &mut Vec<u8>) {
+        self.gather(terms);
+        let pack_text = |body: &[u8], bodies: &mut Vec<u8>| match &self.symbols {
+            Some(symbols) => bodies.extend_from_slice(&symbols.compress(body)),
+            None => bodies.extend(body.iter().flat_map(|&byte| [ESCAPE_CODE, byte])),
+        };
+        self.gathered.write(pack_text, block);
     }
 
-    #[inline]
-    fn stays_packed(&self, term: &Listed) -> bool {
-        term.alphabet != Alphabet::Text && self.choices[term.frame as usize].rest.bytes() == 0
-    }
-
-    /// What the kept frame leaves of a term.
-    #[inline]
-    fn text<'b>(&self, term: &Listed, buffer: &'b mut Vec<u8>) -> &'b [u8]
-    where
-        'a: 'b,
-    {
-        let rest = self.choices[term.frame as usize].rest;
-        rest.around(term.alphabet, term.letters as usize, self.list.bodies_from(term), buffer)
+    fn gather(&mut self, terms: &mut &[&Listed]) {
+        let Self { list, gathered, buffer, .. } = self;
+        gathered.clear();
+        while !gathered.is_full()
+            && let Some(term) = terms.split_off_first()
+        {
+            let (Choice { number, rest }, letters) =
+                (self.choices[term.frame as usize], term.letters as usize);
+            if term.kind == Kind::Blank && letters <= HOLE.len() && list.text(term, buffer) == HOLE {
+                gathered.push_hole();
+            } else {
+                let text = rest.around(term.alphabet, letters, list.bodies_from(term), buffer);
+                gathered.push(number, text, term.alphabet == Alphabet::Uuid && rest.bytes() == 0);
+            }
+        }
     }
 }
 
@@ -115,7 +122,7 @@ fn choose(list: &DistinctTerms, counts: Vec<usize>) -> (Vec<Frame<'_>>, Vec<Choi
         open.iter()
             .for_each(|&it| *wanted.entry(frames[it].and_shorter()[length]).or_default() += counts[it]);
         let pays = |&(frame, count): &(Frame, usize)| {
-            count > 1 && (length > 0 || count * STEM_SAVES_BYTES > frame.bytes())
+            count > 1 && (length > 1 || count * STEM_SAVES_BYTES > frame.bytes())
         };
         let mut wanted = Vec::from_iter(wanted.into_iter().filter(pays));
         wanted.sort_unstable_by_key(|&(frame, count)| (Reverse(count), frame));

@@ -30,6 +30,7 @@ mod scratch;
 mod segment;
 mod sorted_lists;
 mod sorted_run;
+mod stems;
 mod symbols;
 mod table;
 mod term_list;

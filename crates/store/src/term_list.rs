@@ -27,7 +27,7 @@ pub(crate) struct Listed {
     pub letters: u32,
     pub frame: u32,
     pub alphabet: Alphabet,
-    kind: Kind,
+    pub kind: Kind,
     /// Whether it is a literal with a datatype.
     pub is_typed: bool,
 }
@@ -164,7 +164,9 @@ impl TermList {
     /// order, the subjects and the objects of a predicate have ids that are close, and so take few bits. See journal/ids-by-frame.md.
     pub fn into_grouped(self) -> (DistinctTerms, Vec<u32>) {
         let (list, positions) = self.into_distinct();
-        let group = |term: &Listed| term.kind as usize * list.frames.len() + term.frame as usize;
+        // Blank nodes stay in the order of the terms that they are linked with, whatever their files.
+        let frame = |term: &Listed| if term.kind == Kind::Blank { 0 } else { term.frame as usize };
+        let group = |term: &Listed| term.kind as usize * list.frames.len() + frame(term);
         let mut places = vec![0; 3 * list.frames.len()];
         list.terms.iter().for_each(|term| places[group(term)] += 1);
         let mut groups = Vec::from_iter((0..places.len()).filter(|&group| places[group] > 0));

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use fastrand::Rng;
 use tessera_rdf::{Kind, packing::PackedTerms, term_hash};
-use tessera_store::{Dictionary, Id, Partition, Segment, TermList};
+use tessera_store::{Dictionary, HOLE, Id, Partition, Segment, TermList};
 
 /// Some have frames that a dictionary keeps, and some have frames that are too many or too rare for that.
 fn term(n: u32) -> Vec<u8> {
@@ -83,5 +83,57 @@ fn terms_that_repeat_do_not_fill_a_list() {
         let mut list = TermList::default();
         (0..50).for_each(|turn| _ = list.make_room(1 << 20).then(|| list.append(&packed(turn * step))));
         assert!(fit.contains(&(list.len() / 1_000)), "{} terms", list.len());
+    }
+}
+
+#[test]
+fn the_blank_nodes_of_many_files_take_little_more_than_what_tells_them_apart() {
+    for files in [3, 1_000] {
+        let label = |n: usize| {
+            let file = term_hash(&(n / 100 % files).to_le_bytes());
+            format!("_:tsrb{file:016x}{:08x}_node{}x{}", file >> 7 & 0xffff_ffff, 70_000 + n, n % 7)
+                .into_bytes()
+        };
+        let terms = Vec::from_iter((0..100_000).map(label));
+        let terms = Vec::from_iter(terms.iter().map(Vec::as_slice));
+        let [plain, packed] =
+            [false, true].map(|compress| Dictionary::new(0, &terms, compress).memory_bytes());
+        // As text, a term takes over 43 bytes with its length.
+        assert!(plain - packed >= 100_000 * (43 - 4), "{files} files: {plain} and {packed}");
+    }
+}
+
+#[test]
+fn terms_come_back_whatever_they_share_with_their_neighbours() {
+    const STARTS: [&str; 6] = ["_:", "_:b_", "_:c-", "<urn:uuid:", "\"", "\"0199"];
+    const PIECES: [&str; 8] =
+        ["", "7", "ACGT", "ff", "QZ", "é x", "0199a2c4-29c4-7b1b-8c2c-4a43e6090fc8", "\u{ff}\"@en"];
+    let mut rng = Rng::with_seed(11);
+    for _ in 0..40 {
+        let (mut terms, mut pieces) = (Vec::new(), Vec::<String>::new());
+        let (changes, holes) = (rng.usize(1..6), rng.f64().powi(3));
+        for _ in 0..rng.usize(1..20_000) {
+            pieces.truncate(pieces.len().saturating_sub(rng.usize(..=changes)).min(12));
+            if pieces.is_empty() {
+                pieces.push(STARTS[rng.usize(..STARTS.len())].into());
+            }
+            for _ in 0..rng.usize(..=changes) {
+                let times = if rng.usize(..300) == 0 { rng.usize(..200) } else { 1 };
+                pieces.push(PIECES[rng.usize(..PIECES.len())].repeat(times));
+            }
+            terms.push(if rng.f64() < holes { HOLE.to_vec() } else { pieces.concat().into_bytes() });
+        }
+        let dictionary = Dictionary::new(0, &Vec::from_iter(terms.iter().map(Vec::as_slice)), true);
+        let partition = Partition::new(0, vec![Segment { dictionary, ..Segment::default() }.into()]);
+        for step in [1, 37] {
+            let ids =
+                Vec::from_iter((0..terms.len() as u32).step_by(step).map(|it| Id::new(Kind::Iri, 0, it)));
+            let mut read = 0;
+            partition.texts(&ids, |position, text| {
+                assert_eq!(text, terms[position * step]);
+                read += 1;
+            });
+            assert_eq!(read, ids.len());
+        }
     }
 }

@@ -111,6 +111,12 @@ impl Alphabet {
         }
     }
 
+    /// The one whose number is in the low three bits.
+    #[inline]
+    pub fn numbered(number: usize) -> Self {
+        ALPHABETS[number % ALPHABETS.len()]
+    }
+
     /// How many bytes so many letters take.
     #[inline]
     pub fn bytes(self, letters: usize) -> usize {
@@ -189,7 +195,7 @@ impl Alphabet {
 
     /// Appends all of a record but its body.
     #[inline(always)]
-    pub fn write_head(self, frame: u32, letters: usize, packed: &mut Vec<u8>) {
+    pub(super) fn write_head(self, frame: u32, letters: usize, packed: &mut Vec<u8>) {
         if (frame < 0x80) & (letters < LONG) {
             packed.extend_from_slice(&[frame as u8, (self as u8) << 5 | letters as u8]);
         } else {
@@ -279,8 +285,9 @@ impl Record {
     }
 }
 
+/// Appends a `number`, seven bits in each byte.
 #[inline]
-pub(crate) fn write_number(mut number: usize, bytes: &mut Vec<u8>) {
+pub fn write_number(mut number: usize, bytes: &mut Vec<u8>) {
     while number >= 0x80 {
         bytes.push(number as u8 | 0x80);
         number >>= 7;
@@ -288,8 +295,9 @@ pub(crate) fn write_number(mut number: usize, bytes: &mut Vec<u8>) {
     bytes.push(number as u8);
 }
 
+/// Takes one of those off the start of `bytes`.
 #[inline(always)]
-pub(crate) fn read_number(bytes: &mut &[u8]) -> Option<u32> {
+pub fn read_number(bytes: &mut &[u8]) -> Option<u32> {
     let mut number = u32::from(*bytes.split_off_first()?);
     if number < 0x80 {
         return Some(number);

@@ -1,8 +1,9 @@
 //! Finds the frames of terms as they pass, with no sample and no second pass.
 //!
 //! A term's end is its `>`, or its closing quote and what follows that. Its beginning is tried at three lengths: up to the
-//! code that the term ends in, up to its last `/` or `#`, and one byte. A beginning becomes a frame when a few terms have
-//! had it. The frame also takes in the *stem*, up to eight more bytes that all those terms have had in common, such as the
+//! code that the term ends in, up to its last `/` or `#` or the end of its scope, and one byte.
+//! A beginning becomes a frame when a few terms have had it.
+//! The frame also takes in the *stem*, up to eight more bytes that all those terms have had in common, such as the
 //! zeros before a number. A term with another stem makes a shorter frame, which takes the place of the longer.
 
 use hashbrown::HashMap;
@@ -131,7 +132,9 @@ impl Cutter {
             sighting.terms += 1;
             sighting.stem_bytes = shared_bytes(&sighting.stem[..sighting.stem_bytes], body);
             if self.frames.len() < EARLY_FRAMES || sighting.terms >= LATE_TERMS_MIN {
-                let stem_bytes = if is_uuid(body) { 0 } else { sighting.stem_bytes };
+                // The chunks of one file should give its blank nodes one frame.
+                let is_label = term.starts_with(b"_:") && Alphabet::of(body) == Alphabet::Text;
+                let stem_bytes = if is_uuid(body) || is_label { 0 } else { sighting.stem_bytes };
                 *sighting = Sighting::default();
                 return self.define(key, term, start + stem_bytes, end);
             }

@@ -49,11 +49,28 @@ impl<'a> Frame<'a> {
         if alphabet == Alphabet::Text && self.bytes() == 0 {
             return &packed[..letters];
         }
-        let (start, end) = (self.start.len(), self.start.len() + alphabet.text_bytes(letters));
+        self.around_stem(&[], alphabet, letters, packed, buffer)
+    }
+
+    /// The same with a `stem` before the body.
+    #[inline]
+    pub fn around_stem<'b>(
+        self,
+        stem: &[u8],
+        alphabet: Alphabet,
+        letters: usize,
+        packed: &[u8],
+        buffer: &'b mut Vec<u8>,
+    ) -> &'b [u8] {
+        let start = self.start.len() + stem.len();
+        let end = start + alphabet.text_bytes(letters);
         if buffer.len() < end + self.end.len() + SLACK_BYTES {
             buffer.resize(end + self.end.len() + SLACK_BYTES, 0);
         }
-        buffer[..start].copy_from_slice(self.start);
+        buffer[..self.start.len()].copy_from_slice(self.start);
+        if !stem.is_empty() {
+            buffer[self.start.len()..start].copy_from_slice(stem);
+        }
         alphabet.unpack(letters, packed, &mut buffer[start..]);
         match self.end {
             &[byte] => buffer[end] = byte,
@@ -71,7 +88,11 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// That of a blank node is its [scope](crate::Scope).
 pub(super) fn namespace_bytes(text: &[u8]) -> usize {
-    let last = memchr::memrchr2(b'/', b'#', &text[..text.len().min(PART_BYTES_MAX)]);
+    let last = match &text[..text.len().min(PART_BYTES_MAX)] {
+        [b'_', b':', label @ ..] => memchr::memchr2(b'_', b'-', label).map(|mark| mark + 2),
+        start => memchr::memrchr2(b'/', b'#', start),
+    };
     last.map_or(text.len().min(1), |last| last + 1)
 }

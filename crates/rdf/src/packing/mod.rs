@@ -13,8 +13,7 @@ mod frame;
 mod front_coded;
 mod list;
 
-pub use alphabet::{Alphabet, Record};
-pub(crate) use alphabet::{read_number, write_number};
+pub use alphabet::{Alphabet, Record, read_number, write_number};
 pub use frame::Frame;
 pub use front_coded::FrontCoded;
 pub use list::{PackedTerm, PackedTerms};

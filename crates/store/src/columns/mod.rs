@@ -27,7 +27,7 @@ use fearless_simd::{Level, dispatch, prelude::*, u64x8};
 pub(crate) use self::{
     group::EntryGroup,
     lanes::{count_below, read_one},
-    packer::{Numbers, Packer},
+    packer::{Numbers, Packer, append_bits},
     rows::{append_entries, read_entries, take_count},
     words::{Stretches, words_under},
 };

@@ -102,7 +102,7 @@ impl Packer {
                 (plan, numbers) = (with_list, &self.places);
                 out[start..].copy_from_slice(&(word | HAS_LIST).to_le_bytes());
                 out.push(last_place as u8);
-                append(&self.listed, shape.width, out);
+                append_bits(&self.listed, shape.width, out);
             }
         }
         plan.write(simd, numbers, rows, out);
@@ -143,7 +143,8 @@ fn list(numbers: &[u64], listed_max: usize, listed: &mut Vec<u64>, places: &mut 
     true
 }
 
-fn append(numbers: &[u64], width: usize, out: &mut Vec<u8>) {
+/// Appends `numbers` of one `width`, from the lowest bit of a new byte on.
+pub(crate) fn append_bits(numbers: &[u64], width: usize, out: &mut Vec<u8>) {
     let (start, end) = (out.len(), out.len() + (numbers.len() * width).div_ceil(8));
     out.resize(end + 8, 0);
     lanes::write_words(numbers, width, &mut out[start..]);
@@ -189,7 +190,7 @@ impl Plan {
             sum += frame.width;
             ((sum + HAS_STEPS * usize::from(frame.has_steps)) as u16).to_le_bytes()
         }));
-        append(&self.frames.map(|frame| frame.base)[..self.groups], self.base_width, out);
+        append_bits(&self.frames.map(|frame| frame.base)[..self.groups], self.base_width, out);
         let (mut start, mut end) = (out.len(), out.len());
         out.resize(start + sum * (GROUP_ROWS / 8) + WRITTEN_BYTES, 0);
         for (number, (frame, numbers)) in frames.iter().zip(numbers.as_chunks().0).enumerate() {
