@@ -1178,6 +1178,7 @@ paths:
         - $ref: "#/components/parameters/Turn"
         - { name: unclear, in: query, schema: { enum: [keep, erase] }, description: What a release keeps of the nodes that are linked with the terms. It takes the place of an earlier answer. }
         - { name: erased, in: query, schema: { type: boolean }, description: "The terms are being erased, so `/admin/mentions` is never again to call them unknown. The records stay out even if somebody else shares them." }
+        - { name: wait, in: query, schema: { type: boolean }, description: "The records are blocked from when their terms are, which may be in a later request." }
       requestBody:
         required: true
         description: Terms as N-Triples writes them. A list of two is a term and one of its records, which is blocked only as a subject.

@@ -34,6 +34,8 @@ struct BlockOptions {
     unclear: Option<Unclear>,
     #[serde(default)]
     erased: bool,
+    #[serde(default)]
+    wait: bool,
 }
 
 #[derive(Deserialize)]
@@ -63,7 +65,7 @@ type Records = BTreeMap<String, Vec<String>>;
 
 async fn block(
     Extension(uploads): Extension<Arc<Uploads>>,
-    Query(BlockOptions { unclear, erased }): Query<BlockOptions>,
+    Query(BlockOptions { unclear, erased, wait }): Query<BlockOptions>,
     Json(all): Json<Vec<TermOrRecord>>,
 ) -> Result<Json<usize>, Problem> {
     let mut marks = match unclear {
@@ -73,7 +75,7 @@ async fn block(
     };
     marks.set(Marks::ERASED, erased);
     let (terms, records) = split(all)?;
-    change(&uploads, move |filter| filter.adding(&terms, marks, &records)).await
+    change(&uploads, move |filter| filter.adding(&terms, marks, (&records, wait))).await
 }
 
 async fn unblock(

@@ -100,6 +100,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
 
     let (terms, too_long): (Vec<_>, _) = terms.into_iter().partition(fits_a_request);
     waves.for_each(|wave| wave.block_records(&client, args.unclear))?;
+    tessera_failpoints::failpoint("erase-before-block");
     change_block(&client, "block", (args.unclear, true), &terms)?;
     tessera_failpoints::failpoint("erase-after-block");
     let (version, mut has_more) =

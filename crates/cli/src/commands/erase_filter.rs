@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use serde::Serialize;
 use tessera_api::{OwningPath, Prefixes};
 use tessera_client::{Client, Method};
 
@@ -66,13 +65,21 @@ pub fn block(BlockArgs { terms, undo, unclear, connection }: BlockArgs) -> anyho
     print(format!("{} terms are blocked", count(blocked)))
 }
 
+/// Puts some `records` into the filter, each after its owner. They hold from when that is blocked.
+pub fn block_records(client: &Client, are_settled: bool, records: &[[String; 2]]) -> anyhow::Result<()> {
+    let options = [("erased", are_settled), ("wait", true)];
+    let send =
+        |records| client.call(Method::POST, &["admin", "block"], |it| it.query(&options).json(records));
+    Ok(portions(records).try_for_each(|it| send(it).map(|_: u64| ()))?)
+}
+
 /// The filter also keeps what is to become of the `unclear`, and whether the terms are being `erased`. Gives the number of terms that are
 /// blocked afterwards.
 pub fn change_block(
     client: &Client,
     route: &str,
     (unclear, erased): (Option<Unclear>, bool),
-    terms: &[impl Serialize],
+    terms: &[String],
 ) -> anyhow::Result<u64> {
     let send = |_, terms| {
         client.call(Method::POST, &["admin", route], |it| {

@@ -13,7 +13,7 @@ use tessera_query::entries_of;
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
-use super::erase_filter::change_block;
+use super::erase_filter::block_records;
 use super::erase_places::status;
 use super::erase_requests::{Unclear, fits_a_request};
 use super::erase_search::{Found, Past, listed, search};
@@ -103,9 +103,9 @@ impl Wave {
     pub fn block_records(&self, client: &Client, choice: Option<Unclear>) -> anyhow::Result<()> {
         let shared = self.live.shared.iter().filter(|_| choice == Some(Unclear::Erase));
         let shared = shared.flat_map(|it| entries_of(it).into_iter().map(|term| [it.owner.clone(), term]));
-        for (mut records, is_settled) in [(self.live.owned.clone(), false), (shared.collect(), true)] {
+        for (mut records, is_settled) in [(shared.collect(), true), (self.live.owned.clone(), false)] {
             records.retain(fits_a_request);
-            change_block(client, "block", (choice, is_settled), &records)?;
+            block_records(client, is_settled, &records)?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use tessera_testkit::cluster::{Cluster, retried};
 
 use super::TESSERA;
-use super::erase::assert_ends;
+use super::erase::{assert_ends, erase};
 use super::erase_releases::{asserted, release};
 
 const OWL: &str = "PREFIX owl: <http://www.w3.org/2002/07/owl#>";
@@ -199,4 +199,31 @@ fn a_node_that_a_stored_answer_has_taken_stops_the_release_in_which_a_path_begin
     release(&cluster, "born?graph=x:ward", ":baby :father :ben ; :age 0 . :a :b :c .");
     let later = ":baby :age 0 . :visit :patient :baby .";
     assert_unsettled(&cluster, "seen?graph=x:ward", later, &["--undo '<x:baby>'"]);
+}
+
+#[test]
+fn a_release_between_two_requests_of_an_erasure_passes() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    let text = format!(
+        "{OWL} :number a owl:InverseFunctionalProperty . :ben :number 7 . :visit :patient :ben ; :says 'canary' . :a :b :c ."
+    );
+    release(&cluster, "1?graph=x:ward", &text);
+    let mut stopped = erase(&cluster, &["<x:ben>"]);
+    assert_eq!(
+        stopped.env("TESSERA_FAILPOINTS", "erase-before-block=crash").output().unwrap().status.code(),
+        None
+    );
+    assert_eq!(release(&cluster, "2?graph=x:ward", &format!("{text} :night :is 2 .")), "");
+    // Only the filter still says whose the visit is.
+    for night in 3..6 {
+        release(
+            &cluster,
+            &format!("{night}?graph=x:ward&tenth=false"),
+            &format!(":ben :age {night} . :visit :says 'canary' . :a :b :c ."),
+        );
+        cluster.tessera(&["run"]);
+    }
+    assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased");
+    assert!(!has(&cluster, "canary"));
 }

@@ -30,7 +30,7 @@ fn lists(
 ) -> Vec<List> {
     let list = |some: &[_]| {
         let entries = owner.map(|it| (it, Marks::empty())).into_iter().chain(some.iter().copied()).collect();
-        List { key, entries, scope: scope.cloned() }
+        List { key, entries, scope: scope.cloned(), waits: false }
     };
     Vec::from_iter(entries).chunks(LIST_ENTRIES_MAX).map(list).collect()
 }
@@ -39,12 +39,12 @@ impl Filter {
     /// Those that give these `terms` some `marks`, and filter the `records` of each owner. All are in canonical text.
     ///
     /// An erasure has shown what releases have found to be the terms', so that holds everywhere from then on. But what a confined sender has
-    /// found was shown as unclear, and may have been kept.
+    /// found was shown as unclear, and may have been kept. Records that are to `wait` hold from when their owner is blocked.
     pub fn adding(
         &self,
         terms: &[String],
         marks: Marks,
-        records: &BTreeMap<String, Vec<String>>,
+        (records, wait): (&BTreeMap<String, Vec<String>>, bool),
     ) -> Vec<Change> {
         let key = self.indexes().by_key.first().map_or_else(|| fastrand::u128(..), |it| it.key);
         let outdated = if marks.intersects(ANSWERS) { ANSWERS - marks } else { Marks::empty() };
@@ -57,15 +57,27 @@ impl Filter {
                 (scope.graphs, scope.spares_protected) = (None, false);
             }
         });
-        let mut all =
-            lists(key, None, terms.iter().map(|it| (hash(key, it.as_bytes()), marks)).collect(), None);
+        // Two first erasures may each have drawn a key.
+        let (mut hashed, mut all) = (Hashed(terms, BTreeMap::new()), Vec::new());
+        let waiting = self.lists.iter().filter_map(|it| List::of(it)).filter(|it| it.waits && it.key != key);
+        let waiting =
+            waiting.filter(|it| it.owner().is_some_and(|owner| hashed.under(it.key).contains_key(&owner)));
+        for key in BTreeSet::from_iter(waiting.map(|it| it.key).chain([key])) {
+            all.extend(lists(
+                key,
+                None,
+                terms.iter().map(|it| (hash(key, it.as_bytes()), marks)).collect(),
+                None,
+            ));
+        }
         for (owner, records) in records {
             let marks = |term: &str| match term.starts_with("_:") {
                 true => Marks::LABEL,
                 false => Marks::RECORD | (marks & Marks::ERASED),
             };
             let entries = records.iter().map(|it| (hash(key, it.as_bytes()), marks(it))).collect();
-            all.extend(lists(key, Some(hash(key, owner.as_bytes())), entries, None));
+            let own = lists(key, Some(hash(key, owner.as_bytes())), entries, None);
+            all.extend(own.into_iter().map(|it| List { waits: wait, ..it }));
         }
         changes.extend(all.iter().filter_map(List::added));
         changes
@@ -110,7 +122,7 @@ impl Filter {
         let lists = self.lists.iter().filter_map(|setting| {
             let (scope, list) = (Scope::of(setting).unwrap_or_default(), List::of(setting)?);
             let owner = (*owners.under(list.key).get(&list.owner()?)?).clone();
-            let (name, value) = List { scope: None, ..list }.added()?;
+            let (name, value) = List { scope: None, waits: false, ..list }.added()?;
             Some((owner, Setting { name, value, ..Setting::clone(setting) }.into(), scope))
         });
         lists.collect()
@@ -163,14 +175,28 @@ fn a_lifted_block_takes_its_records_along_and_a_later_answer_wins() {
     let records = records.into_iter().map(|(owner, its)| (owner.into(), terms(&its))).collect();
     let (erase, keep) = (Marks::BLOCKED | Marks::ERASE_UNCLEAR, Marks::BLOCKED | Marks::KEEP_UNCLEAR);
     let mut filter = Filter::default();
-    filter = filter.after(filter.adding(&terms(&["ada", "ben", "cem"]), erase, &records));
-    filter = filter.after(filter.adding(&terms(&["ben"]), keep, &BTreeMap::new()));
-    filter = filter.after(filter.adding(&terms(&["cem"]), Marks::BLOCKED, &BTreeMap::new()));
+    filter = filter.after(filter.adding(&terms(&["ada", "ben", "cem"]), erase, (&records, true)));
+    filter = filter.after(filter.adding(&terms(&["ben"]), keep, (&BTreeMap::new(), false)));
+    filter = filter.after(filter.adding(&terms(&["cem"]), Marks::BLOCKED, (&BTreeMap::new(), false)));
     filter = filter.after(filter.removing(&terms(&["ada"])));
     let record = Marks::RECORD;
     let marks = ["ada", "a", "ben", "b", "shared", "cem"].map(|it| filter.marks(it.as_bytes()));
     assert_eq!(marks, [Marks::empty(), Marks::empty(), keep, record, record, erase]);
     assert!(filter.after(filter.removing(&terms(&["ben", "cem"]))).is_empty());
+}
+
+#[test]
+fn records_wait_for_their_owner_whichever_key_each_has_drawn() {
+    let (owners, empty) = (["ada", "ben"].map(String::from), Filter::default());
+    let records = |owner: &String| BTreeMap::from([(owner.clone(), vec![format!("of-{owner}")])]);
+    let changes = owners.iter().flat_map(|it| empty.adding(&[], Marks::BLOCKED, (&records(it), true)));
+    let mut filter = empty.after(changes.collect());
+    for owner in owners {
+        let record = format!("of-{owner}");
+        assert_eq!(filter.marks(record.as_bytes()), Marks::empty());
+        filter = filter.after(filter.adding(&[owner], Marks::BLOCKED, (&BTreeMap::new(), false)));
+        assert_eq!(filter.marks(record.as_bytes()), Marks::RECORD);
+    }
 }
 
 #[test]

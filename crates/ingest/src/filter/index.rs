@@ -20,8 +20,8 @@ pub(super) struct Index {
     pub key: u128,
     /// In order.
     entries: Vec<Entry>,
-    /// The owners of lists, each with the position of a scope.
-    heads: Vec<(Option<Hash>, usize)>,
+    /// The owners of lists, each with the position of a scope, and whether the lists hold only while it is blocked.
+    heads: Vec<(Option<Hash>, usize, bool)>,
     /// A bit for the first hash of each entry, so that few other terms need a search.
     bits: Vec<u64>,
 }
@@ -40,7 +40,8 @@ impl Indexes {
             if !scopes.contains(&list.scope) {
                 scopes.push(list.scope.clone());
             }
-            let head = (list.owner(), scopes.iter().position(|it| *it == list.scope).expect("it is there"));
+            let scope = scopes.iter().position(|it| *it == list.scope).expect("it is there");
+            let head = (list.owner(), scope, list.waits || scope > 0);
             let index = by_key.entry(list.key).or_default();
             let head = *heads.entry((list.key, head)).or_insert_with(|| {
                 index.heads.push(head);
@@ -63,8 +64,9 @@ impl Index {
             ((next.hash, next.head) == (kept.hash, kept.head)).then(|| kept.marks |= next.marks).is_some()
         });
         // The block of an owner may have been lifted just before a release's list came.
-        let is_void = |&(owner, scope): &(Option<Hash>, usize)| {
-            scope > 0 && owner.is_some_and(|it| self.with_hash(it).is_empty())
+        let is_blocked = |owner| self.with_hash(owner).iter().any(|it| it.marks.contains(Marks::BLOCKED));
+        let is_void = |&(owner, _, waits): &(Option<Hash>, usize, bool)| {
+            waits && owner.is_some_and(|it| !is_blocked(it))
         };
         let is_void = Vec::from_iter(self.heads.iter().map(is_void));
         self.entries.retain(|it| !is_void[it.head as usize]);
@@ -100,7 +102,7 @@ impl Index {
 
     /// The term that an `entry` belongs to, which may be its own, and the position of its scope.
     pub fn head(&self, entry: &Entry) -> (Hash, usize) {
-        let (owner, scope) = self.heads[entry.head as usize];
+        let (owner, scope, _) = self.heads[entry.head as usize];
         (owner.unwrap_or(entry.hash), scope)
     }
 }

@@ -4,7 +4,8 @@
 //! New terms take a key that is in use, so a chunk is hashed once. But each list has its own copy, so the lists of two histories, or of
 //! a backup, need not agree on one.
 //!
-//! A list of records begins with the term that they belong to, and goes when the block of that term is lifted.
+//! A list of records begins with the term that they belong to, and goes when the block of that term is lifted. An erasure sends those lists
+//! first, and has them *wait* for that block. So no write meets a person's records without the person, whose links would seem a stranger's.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -17,6 +18,8 @@ use crate::siphash::SipHash;
 
 pub(super) const LIST_ENTRIES_MAX: usize = 4096;
 const ENTRY_BYTES: usize = 12;
+/// Ends the value of a list that waits.
+const WAITS: &str = " waits";
 
 bitflags::bitflags! {
     /// What the filter says of a term. The lists store these bits.
@@ -94,6 +97,8 @@ pub(super) struct List {
     /// The owner of a list of records has no marks here.
     pub entries: Vec<(Hash, Marks)>,
     pub scope: Option<Scope>,
+    /// Whether it holds only while its owner is blocked, as any with a scope does.
+    pub waits: bool,
 }
 
 impl List {
@@ -111,7 +116,8 @@ impl List {
             }
             text => BASE64_STANDARD.decode(text).ok()?.as_chunks().0.iter().map(entry).collect(),
         };
-        Some(Self { key: u128::from_str_radix(key, 16).ok()?, entries, scope: Scope::of(setting) })
+        let (scope, waits) = (Scope::of(setting), setting.value.as_deref()?.ends_with(WAITS));
+        Some(Self { key: u128::from_str_radix(key, 16).ok()?, entries, scope, waits })
     }
 
     /// If it is a list of records.
@@ -125,7 +131,9 @@ impl List {
         let mut bytes = Vec::from_iter(self.entries.iter().flat_map(|&((first, second), marks)| {
             first.to_le_bytes().into_iter().chain((second << 8 | u32::from(marks.bits())).to_le_bytes())
         }));
-        let entries = BASE64_STANDARD.encode(&bytes);
+        let ending = if self.waits { WAITS } else { "" };
+        let entries = BASE64_STANDARD.encode(&bytes) + ending;
+        bytes.extend(ending.bytes());
         bytes.extend(self.scope.iter().flat_map(|it| serde_json::to_vec(it).expect("plain data")));
         let name = format!("{:032x}-{:032x}", self.key, xxh3_128(&bytes));
         Some(match &self.scope {
