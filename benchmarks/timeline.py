@@ -41,11 +41,12 @@ class Machine:
         self.steps = defaultdict[str, Record](dict)
         for record in records(logs / "steps.jsonl"):
             self.steps[record["step"]] |= record
-        self.rounds = [
-            {**line["fields"], "saved": datetime.fromisoformat(line["timestamp"]).timestamp()}
+        lines = [
+            {**line["fields"], "target": line["target"], "saved": datetime.fromisoformat(line["timestamp"]).timestamp()}
             for line in records(logs / "node.log")
-            if line["target"] == "tessera::rounds"
         ]
+        self.rounds = [it for it in lines if it["target"] == "tessera::rounds"]
+        self.comparing = [it for it in lines if it.get("message") == "a step of a comparison"]
 
     def counter(self, name: str, time: float) -> float:
         after = min(max(1, bisect(self.times, time)), len(self.times) - 1)
@@ -95,6 +96,21 @@ def each_by_itself(name: str, machines: list[Machine], start: float, ends: list[
     return Phase(name, finished[-1], finished, [(start, start + finished[1])], why)
 
 
+def phases_of_upload(machines: list[Machine], start: float, sent: list[float]) -> list[Phase]:
+    """The sender that waits for a release's comparison has staged its own files by the time that begins."""
+    steps = (it for machine in machines for it in machine.comparing if start <= it["saved"] <= max(sent))
+    phases = []
+    for step in sorted(steps, key=lambda it: it["saved"]):
+        finished = [it / 1000 for it in (step["median_ms"], step.get("most_ms", step["ms"]), step["ms"])]
+        began = step["saved"] - finished[2]
+        phases.append(Phase(step["step"], finished[2], finished, [(began, began + finished[1])], step["last"]))
+    if not phases:
+        return [each_by_itself("upload", machines, start, sent)]
+    staged, compared = phases[0].spans[0][0], phases[-1].spans[0][0] + phases[-1].seconds
+    saving = Phase("saving", max(sent) - compared, [], [(compared, max(sent))], "")
+    return [each_by_itself("staging", machines, start, [min(it, staged) for it in sent]), *phases, saving]
+
+
 def in_step(name: str, rounds: list[dict[str, Record]]) -> Phase:
     finished, spans, tails = [0.0] * 3, [], Counter[str]()
     last_work = last_busy = typical_work = typical_busy = 0.0
@@ -135,7 +151,7 @@ def show(step: str, machines: list[Machine]) -> None:
     steps = [machine.steps[step] for machine in machines]
     start, sent = min(it["first_byte"] for it in steps), max(it["sent"] for it in steps)
     visible = steps[0]["began"] + steps[0]["seconds"]
-    phases = [each_by_itself("upload", machines, start, [it["sent"] for it in steps])]
+    phases = phases_of_upload(machines, start, [it["sent"] for it in steps])
     phases += phases_of_run(machines, sent, visible)
     rest = visible - start - sum(phase.seconds for phase in phases)
     print(f"\nNight {step}: visible after {visible - start:.0f} s, of which {rest:.0f} s are in no phase below.\n")
