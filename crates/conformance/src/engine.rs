@@ -197,6 +197,7 @@ impl Setting {
     ) -> Result<Rounds, tessera_engine::Error> {
         let (sender, outcomes) = mpsc::channel();
         let grid = [Grid::one_column, Grid::square][self.placement as usize % 2](self.processes);
+        let grid = if self.placement >> 32 & 1 == 0 { grid.with_tree() } else { grid };
         for (process, sockets) in connect(grid, self.processes).into_iter().enumerate() {
             let share = |(changeset, chunks): &(Changeset, Vec<Chunk>)| {
                 (changeset.clone(), chunks.iter().skip(process).step_by(self.processes).cloned().collect())

@@ -76,6 +76,10 @@ fn delayed_connection(delay: Duration) -> (TcpStream, TcpStream) {
     (left, right)
 }
 
+fn all_grids(processes: usize) -> impl Iterator<Item = Grid> {
+    [Grid::one_column(processes), Grid::square(processes)].into_iter().flat_map(|it| [it, it.with_tree()])
+}
+
 /// The closure of one chunk for each process. The link between the first two processes is slow by `delay`.
 fn close(chunks: &[Chunk; PROCESSES], delay: Duration) -> StoredClosure {
     close_in(Grid::one_column(PROCESSES), chunks, delay, 64 << 10)
@@ -141,7 +145,7 @@ fn many_processes_send_long_terms_to_a_few() {
         turtle((0..300).map(row).chain([":text rdfs:domain :Page .".to_owned()]))
     };
     let chunks = Vec::from_iter((0..MANY).map(chunk));
-    for grid in [Grid::one_column, Grid::square].map(|grid| grid(MANY as usize)) {
+    for grid in all_grids(MANY as usize) {
         assert_exact(&close_in(grid, &chunks, Duration::ZERO, 4 << 10), &chunks, &format!("{grid:?}"));
     }
 }
@@ -159,6 +163,17 @@ fn a_round_that_looks_empty_is_not_over_while_its_message_is_in_flight() {
     let process =
         |n| closure.header.layout.partition_of(format!("<http://example.org/n{n}>").as_bytes()) / WORKERS;
     assert!((0..23).any(|n| process(n) + process(n + 1) == 1), "the path must cross the slow link");
+}
+
+/// The tree of three has its root in the last, so there the slow link is only for the process that has too much for the tree.
+#[test]
+fn an_exchange_that_only_one_process_makes_wide_waits_for_the_grid() {
+    let schema = ":Reached owl:onProperty :after ; owl:someValuesFrom :Reached . :n0 a :Reached .";
+    let path = (0..12).map(|n| format!(":n{} :after :n{n} .\n", n + 1));
+    let fans = (0..12).step_by(3).flat_map(|n| (0..9_000).map(move |leaf| format!(":l{n}-{leaf} :after :n{n} .\n")));
+    let chunks = [turtle(path.chain(fans)), turtle([schema.to_owned()]), Chunk::default()];
+    let grid = Grid::one_column(PROCESSES).with_tree();
+    assert_exact(&close_in(grid, &chunks, Duration::from_millis(30), 16 << 20), &chunks, "a delayed link");
 }
 
 struct Failing;

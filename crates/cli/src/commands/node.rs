@@ -122,8 +122,8 @@ pub struct Args {
     /// How many differences of a source make a fold due. Tests make it small
     #[arg(long, env = "TESSERA_CHAIN_RELEASES", value_name = "N", default_value_t = 64, hide = true, value_parser = clap::value_parser!(u16).range(2..))]
     chain_releases: u16,
-    /// From how many nodes on a run that adds to a closure sends its messages through rows and columns. It must be the
-    /// same on all nodes
+    /// From how many nodes on a run sends few messages along a tree, and one that adds to a closure sends more through
+    /// rows and columns. It must be the same on all nodes
     #[arg(long, env = "TESSERA_GRID_FROM", value_name = "N", default_value_t = 32)]
     grid_from: usize,
     /// The fewest triples for each worker that a run loads between two checkpoints. The leader's setting counts

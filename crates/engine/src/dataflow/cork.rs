@@ -14,8 +14,8 @@ use timely::communication::{allocator::zero_copy::stream::Stream, networking::Me
 
 use super::flow::Sluice;
 
-/// The number that timely gives to the channel of the first [transport](super::transport) of a worker. Routers have only one for each link.
-pub(super) const PACKETS: usize = 4;
+/// The numbers that timely gives to the channels of a worker's first two [transports](super::transport). No link has more.
+pub(super) const PACKETS: [usize; 2] = [4, 10];
 /// More is worth a write of its own.
 const HELD_BYTES_MAX: usize = 16 << 10;
 
@@ -33,7 +33,7 @@ impl<S> Corked<S> {
 }
 
 fn are_only_packets(mut messages: &[u8]) -> bool {
-    while let Some(header) = MessageHeader::try_read(messages).filter(|it| it.channel == PACKETS) {
+    while let Some(header) = MessageHeader::try_read(messages).filter(|it| PACKETS.contains(&it.channel)) {
         messages = &messages[header.required_bytes()..];
     }
     messages.is_empty()
@@ -85,12 +85,12 @@ fn only_small_packets_wait_and_nothing_overtakes_them() {
     let (mut corked, mut all) = (Corked::new(Vec::new(), Arc::default()), Vec::new());
     // (the channel, the length, whether all is then on its way). The last is how timely ends a stream.
     for (channel, length, is_sent) in [
-        (PACKETS, 100, false),
-        (PACKETS, 200, false),
-        (PACKETS - 1, 30, true),
-        (PACKETS, 100, false),
-        (PACKETS, HELD_BYTES_MAX, true),
-        (PACKETS, 100, false),
+        (PACKETS[0], 100, false),
+        (PACKETS[1], 200, false),
+        (PACKETS[0] - 1, 30, true),
+        (PACKETS[0], 100, false),
+        (PACKETS[0], HELD_BYTES_MAX, true),
+        (PACKETS[0], 100, false),
         (0, 0, true),
     ] {
         let (start, sent) = (all.len(), corked.stream.len());

@@ -40,7 +40,7 @@ pub(crate) struct Flow {
     scratch: Mutex<PathBuf>,
     /// The encoded messages that workers have yet to take, but for those that are parked.
     backlog_bytes: AtomicUsize,
-    hops: [Arc<Sluice>; 2],
+    hops: [Arc<Sluice>; 3],
 }
 
 /// Counts what passes the sockets of one hop.

@@ -5,7 +5,7 @@
 //! The [`Tally`] then confirms it independently, and also that all workers were at the same step.
 //!
 //! All the messages that one worker has for another at a time travel in one [`Envelope`]. Between processes a
-//! [`router`] carries it. A message then waits in an [`Inbox`] until it is opened.
+//! [`router`] carries it, over the [`grid`] or along the [`tree`]. A message then waits in an [`Inbox`] until it is opened.
 //!
 //! Timely has no back-pressure, so messages leave in waves, each with its own timestamp, and a worker waits
 //! when it is more waves ahead of the slowest than its budget allows. The [`flow`] bounds what one worker is sent.
@@ -26,6 +26,7 @@ mod riders;
 mod router;
 mod tally;
 mod transport;
+mod tree;
 mod tuples;
 
 use std::{

@@ -61,7 +61,7 @@ pub(super) fn split(
             is_begun = true;
         }
     }
-    send_whole(Packet { closings: packet.closings, ..part });
+    send_whole(Packet { closings: packet.closings, wide_until: packet.wide_until, ..part });
 }
 
 /// The shreds that have come, by sender.
@@ -96,14 +96,15 @@ fn any_packet_fits_the_buffers_and_arrives_in_order() {
             let messages = || sizes.iter().enumerate().map(message).collect();
             let envelopes =
                 (0..3).map(|from| Envelope { from, to: Some(1), exchange: 1, messages: messages() });
-            Packet { envelopes: envelopes.collect(), closings: [(1, Default::default())].into(), shred: None }
+            let closings = [(1, Default::default())].into();
+            Packet { envelopes: envelopes.collect(), closings, wide_until: 5, shred: None }
         };
         let (mut arrived, mut shreds) = (Packet::default(), Shreds::default());
         split(packet(), 7, buffer, |part, length| {
             assert!((length..half + 100).contains(&part.length_in_bytes()) && arrived.closings.is_empty());
             shreds.open(part.payload).into_iter().for_each(|it| arrived.add(it));
         });
-        assert_eq!(arrived.closings.len(), 1);
+        assert_eq!((arrived.closings.len(), arrived.wide_until), (1, 5));
         assert!(bodies(arrived) == bodies(packet()));
     }
 }

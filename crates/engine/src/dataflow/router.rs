@@ -6,7 +6,7 @@
 //!
 //! A packet goes through a chain of transports: from the workers, over each hop of the [`Grid`], and to the workers. The
 //! router never advances one of them past the frontier of the one before. So when a worker sees the frontier pass a time,
-//! it has all earlier messages of all workers.
+//! it has all earlier messages of all workers. Among many processes, a [`Tree`] takes the place of the grid whenever it can.
 
 use std::{
     mem::{self, ManuallyDrop},
@@ -19,11 +19,11 @@ use timely::worker::Worker;
 
 use super::{
     abandon::{ABANDON_CHECK, unwind_if},
-    cork,
     flow::Flow,
     grid::{Grid, Hop},
     message::Recipient,
     transport::{END, Links, Packet, Transport},
+    tree::{Edge, Tree, Turn},
 };
 
 /// A packet is held until the frontier moves, so that its receivers wake once and not for each sender. One of more bytes
@@ -62,10 +62,10 @@ impl Relay {
     }
 }
 
-/// Works among this process's workers as `local`, and among the routers of its row and column as `remote`, until all have finished.
+/// Works among this process's workers as `local`, and in each of its [groups](Grid::groups) of routers as `remote`, until all have finished.
 pub(crate) fn route(
     mut local: Worker,
-    remote: Vec<(Hop, Worker)>,
+    remote: Vec<Worker>,
     (grid, process): (Grid, usize),
     workers: usize,
     flow: &Flow,
@@ -73,26 +73,34 @@ pub(crate) fn route(
 ) {
     let (mut outward, inward) = local_transports(&mut local);
     let (mut inward, mut keeper) = (Relay::new(inward), flow.keeper());
-    let join = |(hop, mut timely): (Hop, Worker)| {
-        let members = grid.members(hop, process);
-        let (position, sluice) = (timely.index(), flow.sluice(hop).clone());
-        let links = Links { position, buffer_bytes: crate::execution::buffer_bytes(grid.processes), sluice };
-        let relay = Relay::new(Transport::new(&mut timely, 0..members.len(), 0..members.len()).over(links));
-        assert_eq!(
-            relay.transport.channel,
-            cork::PACKETS,
-            "the links must not hold back reports of progress"
-        );
-        (hop, members, relay, timely)
-    };
+    let (mut hops, mut edges) = (Vec::new(), Vec::new());
+    for ((hop, members), mut timely) in grid.groups(process).zip(remote) {
+        let (position, buffer_bytes) = (timely.index(), crate::execution::buffer_bytes(grid.processes));
+        let links = || Links { position, buffer_bytes, sluice: flow.sluice(hop).clone() };
+        if hop == Hop::Tree {
+            edges.push(Edge::new(timely, links));
+        } else {
+            let transport = Transport::new(&mut timely, 0..members.len(), 0..members.len()).over(links());
+            hops.push((hop, members, Relay::new(transport), timely));
+        }
+    }
+    let tree = (!edges.is_empty()).then(|| Tree::new((grid, process), workers, edges));
     // Dropped while unwinding, these would make the transport panic, and that would hide the failure's cause.
-    let mut hops = ManuallyDrop::new(Vec::from_iter(remote.into_iter().map(join)));
-    while local.has_dataflows() || hops.iter().any(|(.., timely)| timely.has_dataflows()) {
+    let mut ways = ManuallyDrop::new((hops, tree));
+    let (hops, tree) = &mut *ways;
+    loop {
+        let remote = || hops.iter().map(|(.., timely)| timely).chain(tree.iter().flat_map(Tree::timely_workers));
+        if !local.has_dataflows() && !remote().any(Worker::has_dataflows) {
+            break;
+        }
         // All wake the same thread, so it is enough to park in one of them.
-        let is_busy =
-            hops.iter().any(|(.., timely)| timely.activations().borrow().empty_for() == Some(Duration::ZERO));
+        let is_busy = remote().any(|timely| timely.activations().borrow().empty_for() == Some(Duration::ZERO));
         local.step_or_park(Some(if is_busy { Duration::ZERO } else { ABANDON_CHECK }));
-        let (mut packet, mut frontier) = outward.receive();
+        let (own, time) = outward.receive();
+        let Turn { wide: (mut packet, mut frontier), arrived } = match tree {
+            Some(tree) => tree.turn(own, time),
+            None => Turn { wide: (own, time), arrived: Packet::default() },
+        };
         for (hop, members, relay, timely) in hops.iter_mut() {
             if relay.hold(packet, frontier) {
                 let process_of = |to: Recipient| to.map(|worker| worker / workers);
@@ -102,6 +110,8 @@ pub(crate) fn route(
             timely.step();
             (packet, frontier) = relay.transport.receive();
         }
+        packet.add(arrived);
+        let frontier = tree.as_ref().map_or(frontier, |it| it.frontier(frontier)).max(inward.transport.time());
         keeper.hand_over(&mut packet, |to| among(workers, to).len());
         if inward.hold(packet, frontier) {
             inward.send(|to| among(workers, to), frontier);
@@ -109,7 +119,7 @@ pub(crate) fn route(
         unwind_if(abandoned);
     }
     drop(keeper);
-    drop(ManuallyDrop::into_inner(hops));
+    drop(ManuallyDrop::into_inner(ways));
 }
 
 /// Which of the `workers` of its own process a recipient is.

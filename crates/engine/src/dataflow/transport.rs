@@ -5,7 +5,7 @@
 //! the envelopes inside the dataflow, each receiver would have to tell all others that it has consumed them,
 //! which is a second trip over the network. The tally would notice if the order did not hold.
 
-use std::{collections::BTreeMap, iter, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, iter, mem, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use timely::{
@@ -19,6 +19,7 @@ use timely::{
 };
 
 use super::{
+    cork,
     flow::Sluice,
     message::{Message, Recipient},
     parcels::{self, Shred, Shreds},
@@ -43,20 +44,42 @@ pub(crate) struct Packet {
     pub(super) envelopes: Vec<Envelope>,
     /// For all workers, by exchange.
     pub(super) closings: BTreeMap<u64, Closing>,
+    /// For all processes: the exchange before this time is [wide](super::tree), unless it is 0.
+    pub(super) wide_until: u64,
     /// Only on a link, and then it has nothing else.
     pub(super) shred: Option<Shred>,
 }
 
 impl Packet {
-    pub(super) fn add(&mut self, later: Self) {
+    pub(super) fn add(&mut self, mut later: Self) {
+        self.closings_from(&mut later);
         self.envelopes.extend(later.envelopes);
-        for (exchange, closing) in later.closings {
+        self.wide_until = self.wide_until.max(later.wide_until);
+    }
+
+    /// Takes them out of the `other`.
+    pub(super) fn closings_from(&mut self, other: &mut Self) {
+        for (exchange, closing) in mem::take(&mut other.closings) {
             self.closings.entry(exchange).or_default().add(&closing);
         }
     }
 
     pub(super) fn bytes(&self) -> usize {
         self.envelopes.iter().flat_map(|envelope| &envelope.messages).map(|it| it.body.bytes()).sum()
+    }
+
+    /// A packet for each of so many `ways`. Each part goes to those that `route` counts off.
+    pub(super) fn share_out(self, ways: usize, route: impl Fn(Recipient) -> Range<usize>) -> Vec<Self> {
+        let mut shares = Vec::from_iter((0..ways).map(|_| Self::default()));
+        for envelope in self.envelopes {
+            let shares = &mut shares[route(envelope.to)];
+            let copies = iter::repeat_n(envelope, shares.len());
+            shares.iter_mut().zip(copies).for_each(|(share, copy)| share.envelopes.push(copy));
+        }
+        for share in &mut shares[route(None)] {
+            (share.closings, share.wide_until) = (self.closings.clone(), self.wide_until);
+        }
+        shares
     }
 
     #[cfg(feature = "fuzzing")]
@@ -74,7 +97,7 @@ pub(super) struct Transport {
     clock: Option<InputHandleVec<u64, ()>>,
     probe: ProbeHandle<u64>,
     /// Timely's number for the channel.
-    pub channel: usize,
+    channel: usize,
     links: Option<Links>,
     shreds: Shreds,
 }
@@ -109,6 +132,7 @@ impl Transport {
     }
 
     pub fn over(self, links: Links) -> Self {
+        assert!(cork::PACKETS.contains(&self.channel), "the links would hold back reports of progress");
         Self { links: Some(links), ..self }
     }
 
@@ -119,15 +143,9 @@ impl Transport {
 
     /// Sends each part of `packet` to the receivers that `route` counts off, and moves on to the time `next`.
     pub fn send(&mut self, packet: Packet, route: impl Fn(Recipient) -> Range<usize>, next: u64) {
-        let mut shares: Vec<_> = self.receivers.iter().map(|_| Packet::default()).collect();
-        for envelope in packet.envelopes {
-            let shares = &mut shares[route(envelope.to)];
-            let copies = iter::repeat_n(envelope, shares.len());
-            shares.iter_mut().zip(copies).for_each(|(share, copy)| share.envelopes.push(copy));
-        }
-        shares[route(None)].iter_mut().for_each(|share| share.closings.clone_from(&packet.closings));
+        let shares = packet.share_out(self.receivers.len(), route);
         for (position, (receiver, share)) in self.receivers.iter_mut().zip(shares).enumerate() {
-            if share.envelopes.is_empty() && share.closings.is_empty() {
+            if share.envelopes.is_empty() && share.closings.is_empty() && share.wide_until == 0 {
                 continue;
             }
             match self.links.as_ref().filter(|links| links.position != position) {

@@ -13,7 +13,7 @@ pub(crate) fn buffer_bytes(processes: usize) -> usize {
     (ALL_BUFFERS_BYTES / BUFFERS_PER_LINK / processes.max(1)).clamp(BUFFER_BYTES.0, BUFFER_BYTES.1)
 }
 
-/// What the links to all others take in one of so many processes.
+/// What the links to all others take in one of so many processes. Among many there are a few more, for a tree.
 pub(super) fn links_bytes(processes: usize) -> usize {
-    processes.saturating_sub(1) * (BUFFERS_PER_LINK * buffer_bytes(processes) + OTHER_BYTES_PER_LINK)
+    (processes.saturating_sub(1) + (processes / 8 * 2).min(17)) * (BUFFERS_PER_LINK * buffer_bytes(processes) + OTHER_BYTES_PER_LINK)
 }

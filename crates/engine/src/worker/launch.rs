@@ -110,16 +110,15 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
     let Peers { process, grid, mut sockets } = peers;
     let (processes, flow) = (grid.processes, &Arc::new(Flow::new()));
     let allocators = |threads| ProcessBuilder::new_typed_vector(threads, hooks(processes).refill, None);
-    // The workers and the router share one timely computation, and the routers of each row or column another.
+    // The workers and the router share one timely computation, and the routers of each row, column or edge of the tree another.
     // A process that is alone needs no router.
     let mut local = allocators(workers + usize::from(processes > 1));
     let router = local.split_off(workers).pop();
     let (mut remote, mut connections) = (Vec::new(), Vec::new());
-    for hop in grid.hops() {
-        let members = grid.members(hop, process);
+    for (hop, members) in grid.groups(process) {
         let corked = |socket| Corked::new(socket, flow.sluice(hop).clone());
         let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)).map(corked));
-        let position = members.binary_search(&process).expect("a process is in its own row and column");
+        let position = members.binary_search(&process).expect("a process is in its own groups");
         let (builders, guard) = initialize_networking_from_sockets(
             allocators(1),
             sockets.collect(),
@@ -128,7 +127,7 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
             hooks(processes),
         )
         .map_err(|error| Error::Stopped(error.to_string()))?;
-        remote.extend(builders.into_iter().map(|builder| (hop, builder)));
+        remote.extend(builders);
         connections.push(guard);
     }
 
@@ -137,7 +136,7 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
             spawn(scope, "router", abandoned, move || {
                 let local = timely_worker(Allocator::Process(router.build()));
                 let remote =
-                    remote.into_iter().map(|(hop, it)| (hop, timely_worker(Allocator::Tcp(it.build()))));
+                    remote.into_iter().map(|it| timely_worker(Allocator::Tcp(it.build())));
                 route(local, remote.collect(), (grid, process), workers, flow, abandoned);
                 Ok(())
             })

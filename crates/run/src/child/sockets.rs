@@ -39,11 +39,14 @@ pub fn port_offset(slot: Slot) -> u16 {
     2 + slot as u16
 }
 
-/// A run that adds to a closure has many small exchanges. One that builds it has large ones, which should cross only once.
+/// A run that adds to a closure has many exchanges of middling size. One that builds it has large ones, which should cross only once.
 fn grid(spec: &AttemptSpec) -> Grid {
     let processes = spec.members.len();
-    let is_worth_it = processes >= spec.config.grid_from && spec.start.generation > 0;
-    if is_worth_it { Grid::square(processes) } else { Grid::one_column(processes) }
+    match (processes >= spec.config.grid_from, spec.start.generation > 0) {
+        (false, _) => Grid::one_column(processes),
+        (true, false) => Grid::one_column(processes).with_tree(),
+        (true, true) => Grid::square(processes).with_tree(),
+    }
 }
 
 /// A link to every neighbour. Each process dials those before it.
@@ -138,7 +141,7 @@ fn greet(
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
-    let their_hop = if their_hop == Hop::Row as u64 { Hop::Row } else { Hop::Column };
+    let their_hop = [Hop::Row, Hop::Tree].into_iter().find(|it| *it as u64 == their_hop).unwrap_or(Hop::Column);
     Ok(((their_hop, their_process as usize), stream))
 }
 
