@@ -41,6 +41,7 @@ pub use drafts::{
     scratch_draft,
 };
 pub use drafts::{DraftCommand, Drafts};
+pub use files::census::{Holding, Holdings};
 pub use files::holders::{Checksums, Content, File, Label, NewFile};
 pub use files::jobs::{EndedJobs, Job, Purpose};
 pub use files::{Files, command::FileCommand};

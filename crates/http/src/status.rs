@@ -1,6 +1,5 @@
 //! What the cluster says about itself: readiness, status and the records of versions.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -8,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
 use tessera_api::{Changes, NodeStatus, Status, Version};
-use tessera_catalog::{Catalog, Health, NodeId, Refusal, Rules};
+use tessera_catalog::{Catalog, Health, Refusal, Rules};
 use tessera_node::Node;
 use tessera_read::find_version;
 
@@ -69,10 +68,7 @@ pub(crate) async fn cluster(
 
 pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
     let (latest, consensus) = (catalog.latest(), node.consensus.status());
-    let mut stored_bytes = BTreeMap::<NodeId, u64>::new();
-    for file in catalog.files.recorded().values() {
-        file.holders.iter().for_each(|holder| *stored_bytes.entry(*holder).or_default() += file.bytes);
-    }
+    let stored_bytes = catalog.files.bytes_by_holder();
     let nodes = catalog.members.nodes().iter().map(|(id, member)| NodeStatus {
         id: id.0,
         address: member.profile.address.clone(),

@@ -7,6 +7,7 @@
 //! It loses what the last one had learnt about troubled nodes, and how long a run has been guarded.
 
 mod avoided;
+mod balance;
 mod pace;
 mod relief;
 mod reports;
@@ -22,6 +23,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use self::avoided::AvoidedNodes;
+use self::balance::Balance;
 pub use self::reports::{Fault, Portion, Saved, Share};
 pub use self::runaway::DiskUse;
 pub use self::sealed_share::SealedShare;
@@ -68,6 +70,7 @@ pub struct Coordinator {
     run_every: Option<Duration>,
     portion_triples: u64,
     avoided: AvoidedNodes,
+    balance: Balance,
     answering: Option<BTreeSet<NodeId>>,
     idle_since: Instant,
     /// No run or attempt is started, and no partition moved, before this.
@@ -101,6 +104,7 @@ impl Coordinator {
             run_every,
             portion_triples: u64::MAX,
             avoided: AvoidedNodes::default(),
+            balance: Balance::default(),
             answering: None,
             idle_since: now,
             not_before: now,
@@ -234,7 +238,7 @@ impl Coordinator {
     }
 
     fn rebalance(&mut self, catalog: &Catalog, observed: &Observation) -> Option<Command> {
-        policy::rebalance(catalog, &(&self.avoided.all(observed.now) | &observed.slow))
+        self.balance.look(catalog, &self.avoided.all(observed.now) | &observed.slow, observed.now)
     }
 
     /// The command that starts an attempt, or `None` if the run has to wait for nodes.

@@ -104,12 +104,20 @@ impl Catalog {
 
     /// The size of those files.
     pub fn bytes_held_by(&self, node: NodeId) -> u64 {
-        self.files_on(node).map(|(_, file)| file.bytes).sum()
+        self.files.bytes_by_holder().get(&node).copied().unwrap_or(0)
     }
 
     /// How many files have too few copies on nodes that are up, or all in one zone. A segment that only earlier versions without a tag have,
     /// and only on nodes that are gone, does not count: it is kept in case they return, but there is nothing to repair or to wait for.
     pub fn under_replicated(&self) -> usize {
+        let holdings = self.files.holdings();
+        let is_short = |(content, holders): &(Content, Vec<NodeId>)| {
+            !self.are_enough(&self.up_among(holders.iter().copied()), self.copies_of(*content))
+        };
+        let short = Vec::from_iter(holdings.iter().filter(|(key, _)| is_short(key)));
+        if !short.iter().any(|((_, holders), _)| self.are_gone(holders)) {
+            return short.iter().map(|(_, holding)| holding.files).sum();
+        }
         let checkpoint = self.runs.main().run.as_ref().and_then(|run| run.closure.as_ref());
         let is_written_off = |id: &FileId, file: &File| {
             let Content::Segment { layout, partition } = file.content else { return false };
@@ -169,7 +177,11 @@ impl Catalog {
 
     /// How many copies a file needs.
     pub fn copies_needed(&self, file: &File) -> usize {
-        match file.content {
+        self.copies_of(file.content)
+    }
+
+    fn copies_of(&self, content: Content) -> usize {
+        match content {
             Content::Chunk => self.settings.copies().batch,
             Content::Segment { .. } => self.settings.copies().segment,
         }

@@ -79,7 +79,10 @@ impl Catalog {
 
     /// Whether any batch may be lost. It is quicker than to look up each batch's files.
     pub fn has_lost_a_chunk(&self) -> bool {
-        self.files.recorded().values().any(|file| file.content == Content::Chunk && self.has_no_copy(file))
+        self.files
+            .holdings()
+            .keys()
+            .any(|(content, holders)| *content == Content::Chunk && self.are_gone(holders))
     }
 
     /// The first draft that has a lost batch with this id, unless a restore awaits such a batch.

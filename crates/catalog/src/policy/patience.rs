@@ -38,8 +38,13 @@ fn can_do_without(catalog: &Catalog, node: NodeId) -> bool {
 }
 
 fn copying_time(catalog: &Catalog, node: NodeId) -> Duration {
-    let segments = catalog.files_on(node).filter(|(_, file)| file.content != Content::Chunk);
-    Duration::from_secs_f64(segments.map(|(_, file)| file.bytes).sum::<u64>() as f64 / COPY_BYTES_PER_SECOND)
+    let holdings = catalog.files.holdings();
+    let segments = holdings
+        .iter()
+        .filter(|((content, holders), _)| *content != Content::Chunk && holders.contains(&node));
+    Duration::from_secs_f64(
+        segments.map(|(_, holding)| holding.bytes).sum::<u64>() as f64 / COPY_BYTES_PER_SECOND,
+    )
 }
 
 /// A rebuild counts as endless, since it would lack the node for all of its length.

@@ -5,8 +5,6 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use imbl::ordmap::DiffItem;
-
 use super::copysets::{Copysets, is_staying, spread};
 use super::rank;
 use crate::{Catalog, Content, File, FileId, NodeId};
@@ -54,9 +52,7 @@ impl Watch {
     pub fn look(&mut self, catalog: &Catalog) -> Repair {
         let seen = std::mem::replace(&mut self.seen, catalog.clone());
         let mut ids = std::mem::take(&mut self.restless);
-        ids.extend(seen.files.recorded().diff(catalog.files.recorded()).map(|change| match change {
-            DiffItem::Add(id, _) | DiffItem::Update { new: (id, _), .. } | DiffItem::Remove(id, _) => *id,
-        }));
+        ids.extend(catalog.files.changes_since(&seen.files).map(|(id, ..)| id));
         if (seen.members.nodes(), seen.runs.layouts(), seen.settings.copies())
             != (catalog.members.nodes(), catalog.runs.layouts(), catalog.settings.copies())
         {

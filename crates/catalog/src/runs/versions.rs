@@ -210,30 +210,21 @@ impl Catalog {
     }
 
     /// The partitions with a home that is not up, or with a segment that is not on exactly their homes. Usually there is none.
-    ///
-    /// Going through all files once is several times quicker than looking up a closure's, and a publication waits for that.
-    /// But after many small batches nearly all files are chunks.
     fn irregular_partitions(&self, closure: &ClosureFiles) -> BTreeSet<usize> {
         let layout = closure.layout;
         let Some(Placement { homes }) = self.runs.layouts.get(&layout).map(Arc::as_ref) else {
             return BTreeSet::new();
         };
         let is_down = |partition: &usize| !homes[*partition].iter().all(|home| self.is_up(*home));
-        let astray = |file: &File| match file.content {
+        let astray = |(content, holders): &(Content, Vec<NodeId>)| match *content {
             Content::Segment { layout: its, partition } if its == layout => {
                 let homes = &homes[partition as usize];
-                let is_at_home =
-                    homes.len() == file.holders.len() && homes.iter().all(|it| file.holders.contains(it));
+                let is_at_home = homes.len() == holders.len() && homes.iter().all(|it| holders.contains(it));
                 (!is_at_home).then_some(partition as usize)
             }
             _ => None,
         };
-        let (down, segments) = ((0..homes.len()).filter(is_down), closure.partitions.iter().flatten());
-        if self.files.recorded().len() > 16 * closure.partitions.iter().map(Vec::len).sum::<usize>() {
-            down.chain(segments.filter_map(|id| self.files.recorded().get(id)).filter_map(astray)).collect()
-        } else {
-            down.chain(self.files.recorded().values().filter_map(astray)).collect()
-        }
+        (0..homes.len()).filter(is_down).chain(self.files.holdings().keys().filter_map(astray)).collect()
     }
 
     /// The files that may not be on their homes.
@@ -370,7 +361,11 @@ impl Catalog {
     }
 
     pub(crate) fn has_no_copy(&self, file: &File) -> bool {
-        file.holders.iter().all(|node| self.members.nodes()[node].health == Health::Gone)
+        self.are_gone(&file.holders)
+    }
+
+    pub(crate) fn are_gone(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|node| self.members.nodes()[node].health == Health::Gone)
     }
 
     /// Forgets whatever only this closure, which has been taken out of the catalog, referred to.

@@ -178,7 +178,7 @@ impl FileStore {
 /// The part of a disk that a node has or can have. What other programs have filled does not count, or a tenth of a shared disk could
 /// be more than all the room.
 fn own_disk_bytes(catalog: &Catalog, total_bytes: u64, available_bytes: u64) -> u64 {
-    let stored = catalog.files.recorded().values().map(|file| file.bytes * file.holders.len() as u64);
+    let stored = catalog.files.bytes_by_holder().into_values();
     total_bytes.min(
         available_bytes
             + tessera_spill::scratch_bytes()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::refusal::require;
-use crate::{Catalog, Chunk, Content, FileId, JobId, NewFile, Refusal};
+use crate::{Catalog, Chunk, Content, FileId, JobId, NewFile, NodeId, Refusal};
 
 impl Catalog {
     /// The last job that may have made a pack which is short of copies. What earlier jobs have left on a disk may be needed for that.
@@ -13,8 +13,13 @@ impl Catalog {
         let copies = |id: &FileId| self.machines_up(self.files.recorded()[id].holders.iter().copied());
         let sealed =
             self.inputs.ledger.volumes.iter().flat_map(|volume| &volume.chunk_files).map(|label| &label.id);
-        let all = self.files.recorded().iter().filter(|(_, file)| file.content == Content::Chunk);
-        let out_of_reach = all.filter(|(_, file)| !file.holders.iter().any(|node| self.is_up(*node)));
+        let is_out_of_reach = |content, holders: &[NodeId]| {
+            content == Content::Chunk && !holders.iter().any(|node| self.is_up(*node))
+        };
+        let is_any =
+            self.files.holdings().keys().any(|(content, holders)| is_out_of_reach(*content, holders));
+        let all = self.files.recorded().iter().take_while(|_| is_any);
+        let out_of_reach = all.filter(|(_, file)| is_out_of_reach(file.content, &file.holders));
         let short = sealed.filter(|id| copies(id) < self.settings.copies().batch);
         short.chain(out_of_reach.map(|(id, _)| id)).map(|id| id.job).max()
     }
