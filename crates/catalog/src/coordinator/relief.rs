@@ -73,6 +73,11 @@ impl Relief {
         self.unsaved + self.start.unwrap_or(START_TIME)
     }
 
+    /// The same, and what the next attempt's first round would lose by beginning with nothing in memory. That is taken to be as long as a start.
+    pub fn cost_with_cold_round(&self) -> Duration {
+        self.cost() + self.start.unwrap_or(START_TIME)
+    }
+
     /// Whether a move may soon be due.
     pub fn is_pending(&self) -> bool {
         self.saving > 0.0

@@ -422,14 +422,13 @@ impl AttemptTracker {
             avoided.add_slow_in_run(slow, self.members.len());
             return Some(slow);
         }
-        // A straggler has cost more than the rounds that would be lost, or it would not be called one.
-        let straggler =
-            observed.straggler.filter(|&Straggler { node, cost, saves_slowly }| match saves_slowly {
-                true => cost >= copying(node) && can_go(node, &|member| *member == node),
-                false => {
-                    pace::other_owners(catalog, self.slot, [node].into()).homes.iter().all(|it| it[0] != node)
-                }
-            })?;
+        let straggler = observed.straggler.filter(|it| it.cost >= self.relief.cost_with_cold_round());
+        let straggler = straggler.filter(|&Straggler { node, cost, saves_slowly }| match saves_slowly {
+            true => cost >= copying(node) && can_go(node, &|member| *member == node),
+            false => {
+                pace::other_owners(catalog, self.slot, [node].into()).homes.iter().all(|it| it[0] != node)
+            }
+        })?;
         avoided.add_slow(straggler, self.members.len(), observed.now).then_some(straggler.node)
     }
 

@@ -3,6 +3,7 @@
 mod causes;
 mod handle;
 mod statistics;
+mod stragglers;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,48 +1,17 @@
 //! Gathers what rounds cost the members of an attempt, for the run's report and to tell how quick each is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tessera_api::{Load, Loading, Phase};
 use tessera_catalog::coordinator::Straggler;
-use tessera_catalog::policy::{Effort, median};
+use tessera_catalog::policy::Effort;
 use tessera_catalog::{Catalog, Checkpoint, Command, Loaded, NodeId, Round, RuleCounts, RunCommand, Slot};
 use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
+use super::stragglers::Stragglers;
 use crate::calls::{Costs, Derived, Names};
-use crate::pipe::UNSAVED_ROUNDS_MAX;
-
-/// A node is a straggler once it has taken so many times as long as the typical one, to reason or to save ...
-const STRAGGLER_RATIOS: [f64; 2] = [2.5, 4.0];
-/// ... and that has cost more than starting another attempt would.
-const STRAGGLER_SECONDS: f64 = 10.0;
-/// After rounds of so long in which a node has kept up, its earlier ones count for half.
-const LAG_HALF_LIFE_SECONDS: f64 = 30.0;
-
-/// By how much a node has lately been behind the typical one, in the rounds in which it was far behind.
-#[derive(Default)]
-struct Lag {
-    seconds: f64,
-    worst_seconds: f64,
-}
-
-impl Lag {
-    fn add_round(&mut self, seconds: f64, typical: f64) {
-        if seconds > STRAGGLER_RATIOS[0] * typical {
-            self.seconds += seconds - typical;
-            self.worst_seconds = self.worst_seconds.max(seconds - typical);
-        } else {
-            let kept = 0.5_f64.powf(typical / LAG_HALF_LIFE_SECONDS);
-            (self.seconds, self.worst_seconds) = (kept * self.seconds, kept * self.worst_seconds);
-        }
-    }
-
-    /// One stall is over when it is reported, and says nothing of the next round. So the worst is left out.
-    fn is_lasting(&self) -> bool {
-        self.seconds - self.worst_seconds > STRAGGLER_SECONDS / 2.0
-    }
-}
 
 pub struct AttemptStatistics {
     slot: Slot,
@@ -65,13 +34,7 @@ pub struct AttemptStatistics {
     last: Option<Checkpoint>,
     /// The work of each member's workers.
     work: BTreeMap<NodeId, Vec<u64>>,
-    /// For each node, the time of its workers, and that of its disk and network.
-    member_seconds: BTreeMap<NodeId, [f64; 2]>,
-    /// How long each member has at least held up the run. Rounds are saved side by side, so one stall shows in several saves.
-    delay_seconds: BTreeMap<NodeId, f64>,
-    /// How many rounds in a row have just been passed over.
-    passed_over: u32,
-    lags: BTreeMap<NodeId, Lag>,
+    stragglers: Stragglers,
     phase_seconds: Vec<(&'static str, f64)>,
     written_bytes: u64,
     peak_memory_bytes: u64,
@@ -95,10 +58,7 @@ impl AttemptStatistics {
             first_round: catalog.next_round(slot),
             last: None,
             work: BTreeMap::new(),
-            member_seconds: BTreeMap::new(),
-            delay_seconds: BTreeMap::new(),
-            passed_over: 0,
-            lags: BTreeMap::new(),
+            stragglers: Stragglers::default(),
             phase_seconds: Vec::new(),
             written_bytes: 0,
             peak_memory_bytes: 0,
@@ -144,7 +104,7 @@ impl AttemptStatistics {
             self.add_round(round, checkpoint);
         }
         checkpoint.peak_memory_bytes = self.peak_memory_bytes;
-        (self.last, self.straggler) = (Some(checkpoint.clone()), self.find_straggler());
+        (self.last, self.straggler) = (Some(checkpoint.clone()), self.stragglers.worst());
     }
 
     fn add_round(&mut self, round: u32, checkpoint: &mut Checkpoint) {
@@ -180,21 +140,6 @@ impl AttemptStatistics {
             .extend(statistics.by_rule(|rule| &self.rules[rule.min(self.rules.len() - 1)]).map(counts));
     }
 
-    fn find_straggler(&self) -> Option<Straggler> {
-        let slowest = |seconds: &[f64; 2]| seconds[0].max(seconds[1]);
-        let typical = median(self.member_seconds.values().map(slowest));
-        let lagging = self.member_seconds.iter().filter(|(node, _)| self.lags[*node].is_lasting());
-        let (&node, seconds) = lagging.max_by(|a, b| slowest(a.1).total_cmp(&slowest(b.1)))?;
-        let cost = self.delay_seconds[&node] - median(self.delay_seconds.values().copied());
-        let [works_slowly, saves_slowly] =
-            [0, 1].map(|part| seconds[part] > STRAGGLER_RATIOS[part] * typical);
-        ((works_slowly || saves_slowly) && cost > STRAGGLER_SECONDS).then(|| Straggler {
-            node,
-            cost: Duration::from_secs_f64(cost),
-            saves_slowly,
-        })
-    }
-
     /// The parts of the run's report that the catalog does not keep, as JSON.
     pub fn details(&self, catalog: &Catalog, loaded: Option<Loaded>) -> String {
         let rest = (self.started.elapsed().as_secs_f64() - self.spent_seconds()).max(0.0);
@@ -218,7 +163,7 @@ impl AttemptStatistics {
 
     /// Takes in what a round cost, and returns its statistics.
     fn account(&mut self, reports: &BTreeMap<NodeId, Costs>) -> Statistics {
-        let (mut statistics, mut saves) = (Statistics::default(), BTreeMap::<NodeId, Vec<f64>>::new());
+        let mut statistics = Statistics::default();
         for (member, costs) in reports {
             statistics.add(&costs.statistics);
             self.written_bytes += costs.written_bytes;
@@ -229,35 +174,8 @@ impl AttemptStatistics {
                 (self.efforts.entry(*member).or_default(), costs.busy_seconds.len() as f64);
             effort.work += costs.work.iter().sum::<u64>() as f64 / workers;
             effort.busy_seconds += costs.busy_seconds.iter().sum::<f64>() / workers;
-            costs
-                .save_seconds
-                .iter()
-                .for_each(|(home, seconds)| saves.entry(*home).or_default().push(*seconds));
         }
-        let work = |costs: &Costs| median(costs.work.iter().map(|work| *work as f64));
-        let typical_work = median(reports.values().map(work));
-        // Only so many saves can be under way at once, if each covers as many rounds as this one.
-        let side_by_side = f64::from((UNSAVED_ROUNDS_MAX / (self.passed_over + 1)).max(1));
-        self.passed_over = if saves.is_empty() { self.passed_over + 1 } else { 0 };
-        let mut delays = BTreeMap::new();
-        for node in BTreeSet::from_iter(reports.keys().chain(saves.keys())) {
-            let working = reports.get(node).map_or(0.0, |costs| {
-                // What it was given beyond the others would slow down whoever took its place.
-                let own_fault = if work(costs) > typical_work { typical_work / work(costs) } else { 1.0 };
-                // The median, since a slow machine slows all of its workers, and skewed data mostly one.
-                own_fault * median(costs.busy_seconds.iter().copied())
-            });
-            // The median, since one slow sender makes every keeper look slow to itself.
-            let saving = median(saves.get(node).into_iter().flatten().copied());
-            let sums = self.member_seconds.entry(*node).or_default();
-            *sums = [sums[0] + working, sums[1] + saving];
-            delays.insert(*node, working.max(saving / side_by_side));
-        }
-        let typical_delay = median(delays.values().copied());
-        for (node, delay) in delays {
-            *self.delay_seconds.entry(node).or_default() += delay;
-            self.lags.entry(node).or_default().add_round(delay, typical_delay);
-        }
+        self.stragglers.add_round(reports);
         let (part, is_first) = (1.0 / reports.len() as f64, self.phase_seconds.is_empty());
         for costs in reports.values() {
             self.spend("start", if is_first { costs.start_seconds * part } else { 0.0 });
