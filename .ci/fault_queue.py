@@ -18,6 +18,8 @@ ROOT = HERE.parent
 CORES_PER_RUN = 2
 # These run a second time, on nodes that seal nearly every record at once.
 SEALED = ("drafts", "datasets", "durable", "lost-chunk", "disks-in-turn", "catalog-rot", "upper-purge", "withdrawals")
+# And these on nodes that take themselves for many, so that runs use the tree, the grid and gatherers.
+MANY = ("processes", "deposed", "partitions", "large", "runaway", "dataflow-cut")
 
 # These known issues are races, or need idle cores. They would fail to show now and then, and so are left to `known_issues/run`.
 BY_CHANCE = (
@@ -38,9 +40,11 @@ def commands(binaries: Path) -> dict[str, list[str]]:
     issues = [script.stem for script in (ROOT / "known_issues").glob("*-*.py") if script.stem not in BY_CHANCE]
     settings = [f"TESSERA={binaries / 'tessera'}", f"TESSERA_PYTHON={binaries / 'python/bin/python'}"]
     sealing, out = ["env", "TESSERA_VOLUME_RECORDS=3"], ["--out", str(ROOT / "target/faults/sealed")]
+    many, out_of_many = ["env", "TESSERA_GRID_FROM=2"], ["--out", str(ROOT / "target/faults/many")]
     return (
         {f"scenario {name}": faults("suite", name, "tessera") for name in SUITE}
         | {f"sealed {name}": [*sealing, *faults("suite", name, "tessera"), *out] for name in SEALED}
+        | {f"many {name}": [*many, *faults("suite", name, "tessera"), *out_of_many] for name in MANY}
         | {f"planted {name}": faults("planted", name, "tessera-planted") for name in PLANTED}
         | {f"known {name}": ["env", *settings, "known_issues/run", name] for name in issues}
     )

@@ -170,7 +170,8 @@ fn a_round_that_looks_empty_is_not_over_while_its_message_is_in_flight() {
 fn an_exchange_that_only_one_process_makes_wide_waits_for_the_grid() {
     let schema = ":Reached owl:onProperty :after ; owl:someValuesFrom :Reached . :n0 a :Reached .";
     let path = (0..12).map(|n| format!(":n{} :after :n{n} .\n", n + 1));
-    let fans = (0..12).step_by(3).flat_map(|n| (0..9_000).map(move |leaf| format!(":l{n}-{leaf} :after :n{n} .\n")));
+    let fans =
+        (0..12).step_by(3).flat_map(|n| (0..9_000).map(move |leaf| format!(":l{n}-{leaf} :after :n{n} .\n")));
     let chunks = [turtle(path.chain(fans)), turtle([schema.to_owned()]), Chunk::default()];
     let grid = Grid::one_column(PROCESSES).with_tree();
     assert_exact(&close_in(grid, &chunks, Duration::from_millis(30), 16 << 20), &chunks, "a delayed link");

@@ -20,7 +20,7 @@ pub use tessera_catalog::coordinator::{DiskUse, Fault, Saved, Share};
 /// How many pairs of a rule and a predicate are named when a run is about to fill the disks.
 const CAUSES_MAX: usize = 3;
 
-/// A member has saved a round.
+/// The members of a group have saved a round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedRound {
     pub attempt: JobId,
@@ -28,6 +28,18 @@ pub struct SavedRound {
     pub term: u64,
     /// The report of a round that was passed over comes with the next.
     pub reports: Vec<(Saved, Costs)>,
+}
+
+/// A member has saved a round, and tells its group's gatherer. The reply is `None` if that takes no part in the attempt just now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gather {
+    pub attempt: JobId,
+    pub reports: Vec<(Saved, Costs)>,
+}
+
+impl Call for Gather {
+    const NAME: &'static str = "run.gather";
+    type Reply = Option<()>;
 }
 
 /// What all workers must agree on after a round.

@@ -41,7 +41,10 @@ pub fn start(node: &Arc<Node>) {
     node.network.handle(async |_: calls::Ping| ());
     coordinator::start(node);
     cleaning::start(node);
-    Slot::ALL.into_iter().for_each(|slot| node.spawn("member", member::take_part(node.clone(), slot)));
+    let gatherers = member::Gatherers::start(node);
+    for slot in Slot::ALL {
+        node.spawn("member", member::take_part(node.clone(), slot, gatherers.clone()));
+    }
     node.spawn("merge", merge::keep_merging(node.clone()));
 }
 

@@ -1,5 +1,6 @@
 //! Checkpoints: how an attempt records the state after a round, as a change to the one before.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ pub struct Checkpoint {
     pub header: Patch,
     /// The partitions that changed.
     pub changes: Vec<Change>,
-    /// They replace all those of the checkpoint before.
+    /// They replace all those of the checkpoint before, of which some may be among them.
     pub bundles: Vec<Bundle>,
     /// The statistics of the rounds since the checkpoint before.
     pub rounds: Vec<Round>,
@@ -138,14 +139,18 @@ impl Catalog {
         bundles: &[Bundle],
     ) -> Result<(), Refusal> {
         require(bundles.is_empty() || !closure.fixpoint, "no bundle at a fixpoint")?;
-        self.drop_bundles(closure);
         let (layout, placement) = (closure.layout, &attempt.keepers);
-        for Bundle { label, partitions } in bundles {
+        let mut earlier = BTreeMap::from_iter(closure.bundles.iter().map(|it| (it.label.id, it)));
+        for bundle @ Bundle { label, partitions } in bundles {
+            if earlier.remove(&label.id) == Some(bundle) {
+                continue;
+            }
             let are_known = partitions.iter().all(|&it| (it as usize) < placement.homes.len());
             require(are_known && !partitions.is_empty(), "partitions in a bundle")?;
             let homes = placement.homes[partitions[0] as usize].clone();
             self.add_file(attempt.id, *label, Content::Segment { layout, partition: partitions[0] }, homes)?;
         }
+        earlier.into_keys().for_each(|id| self.files.forget(id));
         closure.bundles = bundles.to_vec();
         Ok(())
     }

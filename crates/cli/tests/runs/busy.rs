@@ -50,8 +50,11 @@ fn a_stall_counts_once_however_many_rounds_are_being_saved() {
 /// A node that is drained gives its vote to the sixth, and so loses the lead, but stays in the attempt.
 #[test]
 fn a_new_leader_takes_the_attempt_over_wherever_the_last_has_stopped() {
-    for moment in ["checkpoint-before-commit", "checkpoint-after-commit", "before-publication"] {
+    let moments = ["checkpoint-before-commit", "checkpoint-after-commit", "before-publication"];
+    // From so many nodes on, gatherers hold the members' reports.
+    for (moment, many) in moments.into_iter().flat_map(|moment| [(moment, "32"), (moment, "6")]) {
         let mut site = Site::before_a_night(6);
+        site.cluster.environment.push(("TESSERA_GRID_FROM".into(), many.into()));
         let stuck = format!("{moment}=sleep:600000@{}", if moment == "before-publication" { 1 } else { 20 });
         site.restart(|_| vec![(FAILPOINTS, &stuck), ("TOKIO_WORKER_THREADS", "4")]);
         let leader = site.leader();

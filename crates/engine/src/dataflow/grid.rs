@@ -46,13 +46,15 @@ impl Grid {
     /// The same, with a tree for the exchanges in which little is sent.
     #[must_use]
     pub fn with_tree(self) -> Self {
-        let children = (2..CHILDREN_MAX).find(|it| 1 + it + it * it >= self.processes).unwrap_or(CHILDREN_MAX);
+        let children =
+            (2..CHILDREN_MAX).find(|it| 1 + it + it * it >= self.processes).unwrap_or(CHILDREN_MAX);
         Self { children: (self.processes > 1).then_some(children), ..self }
     }
 
     /// Those to which `process` needs a connection.
     pub fn neighbours(self, process: usize) -> impl Iterator<Item = Neighbour> {
-        let all = self.groups(process).flat_map(|(hop, members)| members.into_iter().map(move |it| (hop, it)));
+        let all =
+            self.groups(process).flat_map(|(hop, members)| members.into_iter().map(move |it| (hop, it)));
         all.filter(move |(_, member)| *member != process)
     }
 
@@ -77,7 +79,8 @@ impl Grid {
 
     /// Which of the children of `process` is the process `to`, or above it.
     pub(super) fn branch(self, process: usize, to: usize) -> Option<usize> {
-        let child = iter::successors(Some(to), |it| self.parent(*it)).find(|it| self.parent(*it) == Some(process))?;
+        let child =
+            iter::successors(Some(to), |it| self.parent(*it)).find(|it| self.parent(*it) == Some(process))?;
         Some((self.processes - 2 - child) % self.children?)
     }
 
@@ -134,7 +137,8 @@ fn the_tree_leads_from_its_root_to_every_process() {
     for grid in (1..=60).chain([273, 274, 1_000]).map(|processes| Grid::square(processes).with_tree()) {
         for to in 0..grid.processes {
             let down = |process: &usize| {
-                let edges = grid.groups(*process).filter(|(hop, ends)| *hop == Hop::Tree && ends[1] == *process);
+                let edges =
+                    grid.groups(*process).filter(|(hop, ends)| *hop == Hop::Tree && ends[1] == *process);
                 Some(Vec::from_iter(edges)[grid.branch(*process, to)?].1[0])
             };
             let way = Vec::from_iter(iter::successors(Some(grid.processes - 1), down));

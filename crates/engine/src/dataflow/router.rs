@@ -89,12 +89,14 @@ pub(crate) fn route(
     let mut ways = ManuallyDrop::new((hops, tree));
     let (hops, tree) = &mut *ways;
     loop {
-        let remote = || hops.iter().map(|(.., timely)| timely).chain(tree.iter().flat_map(Tree::timely_workers));
+        let remote =
+            || hops.iter().map(|(.., timely)| timely).chain(tree.iter().flat_map(Tree::timely_workers));
         if !local.has_dataflows() && !remote().any(Worker::has_dataflows) {
             break;
         }
         // All wake the same thread, so it is enough to park in one of them.
-        let is_busy = remote().any(|timely| timely.activations().borrow().empty_for() == Some(Duration::ZERO));
+        let is_busy =
+            remote().any(|timely| timely.activations().borrow().empty_for() == Some(Duration::ZERO));
         local.step_or_park(Some(if is_busy { Duration::ZERO } else { ABANDON_CHECK }));
         let (own, time) = outward.receive();
         let Turn { wide: (mut packet, mut frontier), arrived } = match tree {
@@ -111,7 +113,8 @@ pub(crate) fn route(
             (packet, frontier) = relay.transport.receive();
         }
         packet.add(arrived);
-        let frontier = tree.as_ref().map_or(frontier, |it| it.frontier(frontier)).max(inward.transport.time());
+        let frontier =
+            tree.as_ref().map_or(frontier, |it| it.frontier(frontier)).max(inward.transport.time());
         keeper.hand_over(&mut packet, |to| among(workers, to).len());
         if inward.hold(packet, frontier) {
             inward.send(|to| among(workers, to), frontier);

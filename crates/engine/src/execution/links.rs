@@ -15,5 +15,6 @@ pub(crate) fn buffer_bytes(processes: usize) -> usize {
 
 /// What the links to all others take in one of so many processes. Among many there are a few more, for a tree.
 pub(super) fn links_bytes(processes: usize) -> usize {
-    (processes.saturating_sub(1) + (processes / 8 * 2).min(17)) * (BUFFERS_PER_LINK * buffer_bytes(processes) + OTHER_BYTES_PER_LINK)
+    (processes.saturating_sub(1) + (processes / 8 * 2).min(17))
+        * (BUFFERS_PER_LINK * buffer_bytes(processes) + OTHER_BYTES_PER_LINK)
 }

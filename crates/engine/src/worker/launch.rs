@@ -135,8 +135,7 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
         let mut threads = Vec::from_iter(router.map(|router| {
             spawn(scope, "router", abandoned, move || {
                 let local = timely_worker(Allocator::Process(router.build()));
-                let remote =
-                    remote.into_iter().map(|it| timely_worker(Allocator::Tcp(it.build())));
+                let remote = remote.into_iter().map(|it| timely_worker(Allocator::Tcp(it.build())));
                 route(local, remote.collect(), (grid, process), workers, flow, abandoned);
                 Ok(())
             })

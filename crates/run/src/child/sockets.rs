@@ -141,7 +141,8 @@ fn greet(
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
-    let their_hop = [Hop::Row, Hop::Tree].into_iter().find(|it| *it as u64 == their_hop).unwrap_or(Hop::Column);
+    let their_hop =
+        [Hop::Row, Hop::Tree].into_iter().find(|it| *it as u64 == their_hop).unwrap_or(Hop::Column);
     Ok(((their_hop, their_process as usize), stream))
 }
 

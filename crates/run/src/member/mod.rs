@@ -29,6 +29,7 @@ use tokio::sync::{mpsc, watch};
 
 use self::links::Stalls;
 use self::process::Process;
+pub use self::reporting::Gatherers;
 use self::resting::Resting;
 use super::attempt_ended;
 use super::calls::Fault;
@@ -55,6 +56,7 @@ struct Member {
     /// find them by reasoning would cost an attempt each.
     is_wary: bool,
     stalls: Stalls,
+    gatherers: Gatherers,
 }
 
 /// How far the member's workers have got.
@@ -67,10 +69,10 @@ struct Pace {
 }
 
 /// Takes part in every attempt of a slot, one after the other.
-pub async fn take_part(node: Arc<Node>, slot: Slot) {
+pub async fn take_part(node: Arc<Node>, slot: Slot, gatherers: Gatherers) {
     let id = node.consensus.ready().await.node;
     let (mut catalogs, mut last, mut is_wary) = (node.consensus.watch(), None, false);
-    let (mut resting, stalls) = (None, Stalls::default());
+    let (mut resting, lasting) = (None, (Stalls::default(), gatherers));
     loop {
         let is_new = |catalog: &Arc<Catalog>| catalog.attempt(slot).is_some_and(|it| Some(it.id) > last);
         let started = async { catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) };
@@ -84,7 +86,7 @@ pub async fn take_part(node: Arc<Node>, slot: Slot) {
         let (attempt, is_beside) =
             catalog.attempt(slot).map(|it| (it.id, it.is_beside)).expect("it was waited for");
         last = Some(attempt);
-        let (mut member, mut orders) = Member::new(&node, &catalog, slot, id, is_wary, &stalls);
+        let (mut member, mut orders) = Member::new(&node, &catalog, slot, id, is_wary, &lasting);
         if catalog.attempt(slot).is_some_and(|it| !it.members.contains(&id)) {
             if let Some(resting) = resting.take() {
                 resting.kill().await;
@@ -125,7 +127,7 @@ pub async fn take_part(node: Arc<Node>, slot: Slot) {
                 () = attempt_ended(&node, attempt) => break,
                 () = work => process.take().expect("it was resting").kill().await,
             }
-            (member, orders) = Member::new(&node, &catalog, slot, id, member.is_wary, &stalls);
+            (member, orders) = Member::new(&node, &catalog, slot, id, member.is_wary, &lasting);
         }
         if let (Some(process), Ok(spec)) = (process, spec) {
             resting = Resting::keep(&node, process, spec).await;
@@ -143,7 +145,7 @@ impl Member {
         slot: Slot,
         id: NodeId,
         is_wary: bool,
-        stalls: &Stalls,
+        (stalls, gatherers): &(Stalls, Gatherers),
     ) -> (Self, mpsc::UnboundedReceiver<Order>) {
         let (orders, pending) = mpsc::unbounded_channel();
         let attempt = catalog.attempt(slot).expect("an attempt is open");
@@ -160,6 +162,7 @@ impl Member {
             measurement: watch::Sender::default(),
             is_wary,
             stalls: stalls.clone(),
+            gatherers: gatherers.clone(),
         };
         (member, pending)
     }
@@ -199,7 +202,7 @@ impl Member {
             self.supply_chunks(changesets_wanted, chunks_wanted),
             self.supply_turns(turns_wanted),
             self.save_rounds(spec, unsaved, saved),
-            self.report_rounds(unreported),
+            self.report_rounds(spec, unreported),
             self.follow_checkpoints(),
             self.complete_copies(),
             self.watch_links(),

@@ -1,14 +1,17 @@
 //! From a round's segments on this node's disk to this member's part of a checkpoint.
 //!
 //! Invariant: the coordinator hears of a round only once every keeper has fsynced its new segments.
+//!
+//! A member to which a round has brought nothing writes nothing: its bundle stays. That may still be on its way to the keepers, but
+//! a round is recorded only after those before it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryFutureExt, TryStreamExt, stream};
-use tessera_catalog::{Bundle, Catalog, FileId, Label, NodeId};
+use tessera_catalog::{Bundle, FileId, Label, NodeId};
 use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::files::{FileError, label_of};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -28,16 +31,6 @@ struct Unsynced {
     bundle: Option<(Label, Bytes)>,
 }
 
-/// The bundle for a round and its content, unless every segment has a file. It goes to the keepers of a partition that is not slow, if it can.
-fn bundle_of(parts: &[Written], name: FileId, is_slow: impl Fn(&u32) -> bool) -> Option<(Bundle, Bytes)> {
-    let segments = Vec::from_iter(parts.iter().flat_map(|part| &part.bundled));
-    let mut partitions = Vec::from_iter(segments.iter().map(|segment| segment.partition));
-    partitions.dedup();
-    partitions.sort_by_key(is_slow);
-    let content = Bytes::from(postcard::to_stdvec(&segments).expect("a vector takes any segments"));
-    (!segments.is_empty()).then(|| (Bundle { label: label_of(name, &content), partitions }, content))
-}
-
 impl Member {
     /// Saves each round that all workers have written. The rounds that lack a checkpoint are few, and
     /// are saved side by side.
@@ -55,23 +48,44 @@ impl Member {
             rounds.entry(round).or_default().push(part);
             std::future::ready(Ok(if rounds[&round].len() == workers { rounds.remove(&round) } else { None }))
         });
-        let save = |parts| self.save_round(parts, file_names.next()).map_ok(|report| _ = saved.send(report));
+        let mut last: Option<(Bundle, Bytes)> = None;
+        let save = |mut parts: Vec<Written>| {
+            parts.sort_by_key(|part| part.worker);
+            let (mut bundle, mut unsaved) = (None, None);
+            if !parts[0].state.is_passed_over {
+                let present = self.bundle_of(&parts, file_names.next());
+                if present.as_ref().map(|it| &it.1) != last.as_ref().map(|it| &it.1) {
+                    (last, unsaved) = (present.clone(), present);
+                }
+                bundle = last.as_ref().map(|(bundle, _)| bundle.clone());
+            }
+            self.save_round(parts, bundle, unsaved).map_ok(|report| _ = saved.send(report))
+        };
         whole_rounds.try_for_each_concurrent(None, save).await
     }
 
+    /// The bundle for a round and its content, unless every segment has a file. It goes to the keepers of a partition that is not slow, if it can.
+    fn bundle_of(&self, parts: &[Written], name: FileId) -> Option<(Bundle, Bytes)> {
+        let (segments, relieved) =
+            (Vec::from_iter(parts.iter().flat_map(|part| &part.bundled)), self.catalog.members.relieved());
+        let mut partitions = Vec::from_iter(segments.iter().map(|segment| segment.partition));
+        partitions.dedup();
+        partitions
+            .sort_by_key(|it| self.placement.homes[*it as usize].iter().any(|it| relieved.contains_key(it)));
+        let content = Bytes::from(postcard::to_stdvec(&segments).expect("a vector takes any segments"));
+        (!segments.is_empty()).then(|| (Bundle { label: label_of(name, &content), partitions }, content))
+    }
+
+    /// The `bundle` is `unsaved` if it is not that of the checkpoint before.
     async fn save_round(
         &self,
-        mut parts: Vec<Written>,
-        bundle_name: FileId,
+        parts: Vec<Written>,
+        bundle: Option<Bundle>,
+        unsaved: Option<(Bundle, Bytes)>,
     ) -> Result<(Saved, Costs), Fault> {
-        parts.sort_by_key(|part| part.worker);
-        let relieved = self.catalog.members.relieved();
-        let is_slow =
-            |it: &u32| self.placement.homes[*it as usize].iter().any(|it| relieved.contains_key(it));
-        let bundle = bundle_of(&parts, bundle_name, is_slow);
         let mut copies = Vec::new();
         if !parts[0].state.is_passed_over {
-            copies = self.make_durable(&parts, bundle.as_ref()).await?;
+            copies = self.make_durable(&parts, unsaved.as_ref()).await?;
             failpoint("checkpoint-after-copies");
         }
 
@@ -85,7 +99,6 @@ impl Member {
             change.holders.clone_from(&self.placement.homes[change.partition as usize]);
         }
         let RoundState { is_passed_over, header, fixpoint, changesets_taken } = state;
-        let bundle = bundle.map(|(bundle, _)| bundle);
         // To the engine each portion is a changeset, which ends in a fixpoint.
         let (sharing, next) =
             changesets_taken.checked_sub(1).map(|last| self.sharings.lock()[last as usize]).unzip();
@@ -134,7 +147,13 @@ impl Member {
         };
         let adopted = async {
             let (started, bytes) = (Instant::now(), own.segments.iter().map(|label| label.bytes).sum());
-            let adopt = files.on_disk(move |store| store.adopt(&own.segments));
+            let adopt = async {
+                if own.segments.is_empty() {
+                    Ok(())
+                } else {
+                    files.on_disk(move |it| it.adopt(&own.segments)).await
+                }
+            };
             self.on_own_disk(bytes, try_join(adopt, put(self.id, own.bundle))).await?;
             failpoint("checkpoint-before-copies");
             let write_seconds = parts.iter().map(|part| part.write_seconds).fold(0.0, f64::max);
@@ -197,32 +216,31 @@ impl Member {
     /// Collection would leave them until the attempt is over, and a rebuild would need twice the disk.
     pub(super) async fn follow_checkpoints(&self) -> Result<(), Fault> {
         let mut catalogs = self.node.consensus.watch();
-        let (mut round, mut held) = (None, BTreeSet::new());
+        let (mut round, mut seen) = (None, self.catalog.clone());
         loop {
             let catalog = catalogs.borrow_and_update().clone();
             let checkpointed = catalog.run(self.slot).and_then(|run| run.round);
             if checkpointed > round && !catalog.is_closed(self.attempt) {
                 round = checkpointed;
                 self.order(Order::Checkpointed(round.expect("it is above none")));
-                let replaced: Vec<_> =
-                    held.into_iter().filter(|id| !catalog.files.recorded().contains_key(id)).collect();
-                held = self.held_of_attempt(&catalog);
-                // Nobody waits for this: what is left is collected later.
-                drop(
-                    self.node
-                        .files
-                        .on_disk(|store| Ok(replaced.into_iter().try_for_each(|id| store.remove(id))?)),
-                );
+                let before = std::mem::replace(&mut seen, catalog.clone());
+                let gone = catalog.files.changes_since(&before.files).filter(|(.., now)| now.is_none());
+                let own = gone.filter(|(id, was, _)| {
+                    id.job == self.attempt && was.is_some_and(|file| file.holders.contains(&self.id))
+                });
+                let replaced = Vec::from_iter(own.map(|(id, ..)| id));
+                if !replaced.is_empty() {
+                    // Nobody waits for this: what is left is collected later.
+                    let files = &self.node.files;
+                    drop(
+                        files
+                            .on_disk(|store| Ok(replaced.into_iter().try_for_each(|id| store.remove(id))?)),
+                    );
+                }
             }
             if catalogs.changed().await.is_err() {
                 return Ok(());
             }
         }
-    }
-
-    fn held_of_attempt(&self, catalog: &Catalog) -> BTreeSet<FileId> {
-        let file = |number| FileId { job: self.attempt, number };
-        let made = catalog.files.recorded().range(file(0)..=file(u64::MAX));
-        made.filter(|(_, file)| file.holders.contains(&self.id)).map(|(id, _)| *id).collect()
     }
 }
