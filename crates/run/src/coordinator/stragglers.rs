@@ -17,8 +17,8 @@ use crate::pipe::UNSAVED_ROUNDS_MAX;
 const RATIOS: [f64; 2] = [2.5, 4.0];
 /// No new attempt is taken to cost less than this.
 const COST_SECONDS_MIN: f64 = 10.0;
-/// After so long, what a node did before counts for half.
-const HALF_LIFE_SECONDS: f64 = 30.0;
+/// After the typical node has worked for so long, a node's earlier times count for half. So does its earlier cost after the second, if it keeps up.
+const HALF_LIVES_SECONDS: [f64; 2] = [5.0, 30.0];
 /// A straggler must be the cause of this part of the last few rounds.
 const SHARE_MIN: f64 = 0.25;
 
@@ -65,7 +65,7 @@ impl Stragglers {
         let times = own_times(reports);
         let delay = |[working, saving]: &[f64; 2]| working.max(saving / side_by_side);
         let usual = median(times.values().map(delay));
-        let kept = 0.5_f64.powf(usual / HALF_LIFE_SECONDS);
+        let [kept, cost_kept] = HALF_LIVES_SECONDS.map(|it| 0.5_f64.powf(usual / it));
         times.keys().for_each(|node| _ = self.nodes.entry(*node).or_default());
         for (node, record) in &mut self.nodes {
             record.seconds =
@@ -82,7 +82,7 @@ impl Stragglers {
         for (node, record) in &mut self.nodes {
             let own = times.get(node).map_or(0.0, delay);
             let cost = (own - without).max(0.0);
-            let kept = if own > RATIOS[0] * usual { 1.0 } else { kept };
+            let kept = if own > RATIOS[0] * usual { 1.0 } else { cost_kept };
             record.cost_seconds = kept * record.cost_seconds + cost;
             record.worst_seconds = (kept * record.worst_seconds).max(cost);
             record.share = record.share.midpoint(cost / length.max(own).max(f64::MIN_POSITIVE));
@@ -146,7 +146,7 @@ fn a_verdict_needs_a_node_that_still_holds_up_the_others() {
         ),
         (
             "slow only after a long time",
-            25,
+            16,
             |round, member| {
                 if member == 2 && round >= 10 { 12.0 } else { [14.0, 4.0][usize::from(round >= 10)] }
             },
