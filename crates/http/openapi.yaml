@@ -49,6 +49,7 @@ paths:
         - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
         - { name: files, in: query, schema: { type: integer }, description: "For the record, how many files the release was made of." }
         - { name: file, in: query, schema: { type: string }, description: "With `replace`: the body is the file of the release with this name, with blank nodes of its own. This node only stages it, for up to 12 hours, in the place of any other of that name. It is dropped if its token is revoked, or if the node needs the room. A body of the type `application/vnd.tessera.files`, with one such name on each line and the same other parameters, saves those files as the release. It may go to any node." }
+        - { name: helper, in: query, schema: { type: integer }, description: "With `file`: this node passes the request on to the one that `GET /uploads/helper` has named. After a 503, send the file without it." }
         - { name: sender, in: query, schema: { type: string }, description: "With such a list, as in `3/48`: it names the files of one of so many senders, who count from 0. The list of the last one saves the release, or gets 410 and names the parts that were lost. So does its repeat while those are missing, unless the header `tessera-request` has another number. It is a 409 if the senders differ in `graph`, `draft`, `again` or their count." }
         - { name: prefixes, in: query, schema: { type: string }, description: "Declarations as in Turtle, which count in place of those of the body." }
         - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them. Each is absolute, and has at most 2,048 bytes." }
@@ -281,6 +282,22 @@ paths:
                   uploads: { type: integer, description: The uploads that it is working on. }
                   workers: { type: integer, description: The cores that parse them. }
                   seconds_since_last: { type: integer, description: "Since an upload last ended, if one has." }
+        default: { $ref: "#/components/responses/Problem" }
+  /uploads/helper:
+    get:
+      x-confined: [graphs, datasets]
+      summary: An idle node that would stage a file of a release sooner than this one
+      description: It waits up to two seconds for one, which then keeps itself free for five.
+      security: [token: [write]]
+      parameters:
+        - { name: bytes, in: query, required: true, schema: { type: integer }, description: The size of the file as it is sent. }
+        - { name: seconds, in: query, required: true, schema: { type: integer }, description: In so many seconds the sender would end without a helper. }
+        - { name: since, in: query, required: true, schema: { type: integer }, description: So many seconds ago it began. }
+        - { name: parts, in: query, required: true, schema: { type: integer }, description: How many senders the release has. }
+      responses:
+        "200":
+          description: The node, if there is one.
+          content: { application/json: { schema: { type: object, required: [helper], properties: { helper: { type: [integer, "null"], description: For the parameter of that name. } } } } }
         default: { $ref: "#/components/responses/Problem" }
   /prefixes:
     servers: *whole-or-dataset

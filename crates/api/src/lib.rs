@@ -46,8 +46,8 @@ pub use prefixes::Prefixes;
 pub use quads::{ReleasedGraphs, source_iri, source_of_quads};
 pub use queries::{RunningQueries, RunningQuery};
 pub use releases::{
-    Awaited, Delivery, Difference, FILES_MEDIA_TYPE, Holdings, ListedSource, PARTS_WAIT_MS, Part, Parted,
-    SenderNumber, WaitingRelease, first_derived_id, leaves_a_tenth,
+    Awaited, Delivery, Difference, FILES_MEDIA_TYPE, Helper, Holdings, LateFile, ListedSource, PARTS_WAIT_MS,
+    Part, Parted, SenderNumber, WORKERS_FOR_A_FILE, WaitingRelease, first_derived_id, leaves_a_tenth,
 };
 pub use run::{
     Attempt, Derivations, Load, Loading, Phase, PurgeStarted, Restarts, Round, Run, RunStarted, RunState,

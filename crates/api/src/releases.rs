@@ -71,6 +71,29 @@ pub struct Awaited {
     pub parts: Vec<u32>,
 }
 
+/// One file keeps so many of a node's workers busy.
+pub const WORKERS_FOR_A_FILE: usize = 3;
+
+/// The parameters of `GET /uploads/helper`: a file of a release that would end late on the node that is asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateFile {
+    /// Its size as it is sent.
+    pub bytes: u64,
+    /// In so many seconds its sender would end.
+    pub seconds: u64,
+    /// So many seconds ago its sender began.
+    pub since: u64,
+    /// How many senders the release has.
+    pub parts: u32,
+}
+
+/// The answer to that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Helper {
+    /// The number of a node that would end it sooner, if there is one.
+    pub helper: Option<u32>,
+}
+
 /// So long the nodes keep the files of a release that no request names.
 pub const PARTS_WAIT_MS: u64 = 12 * 3_600_000;
 

@@ -6,6 +6,7 @@
 mod calls;
 mod drafts;
 mod error;
+mod flight;
 mod free_node;
 mod retry;
 mod stream;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 pub use calls::{Form, PlanDetail, Query, Update};
 pub use error::Error;
+pub use flight::Flight;
 use parking_lot::Mutex;
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, RequestBuilder};

@@ -1,6 +1,7 @@
 //! Streams a batch to the cluster, from the start again if a node fails on the way.
 
 use std::io::{self, BufWriter, Write};
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
@@ -10,7 +11,7 @@ use tessera_rdf::{Chunk, Compression, Format, LineEncoder, Scope, Source};
 use tokio::sync::mpsc;
 
 use crate::retry::{Failure, Leaving};
-use crate::{Client, Error};
+use crate::{Client, Error, Flight};
 
 /// How hard text is compressed on its way: fast enough to keep ahead of a network.
 pub const ZSTD_LEVEL: i32 = 1;
@@ -18,7 +19,7 @@ const BYTES: (&str, Compression) = ("application/octet-stream", Compression::Non
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCKS_IN_FLIGHT: usize = 16;
 /// So much is not sent again and again without a rest.
-const DEAR_BYTES: usize = 1 << 20;
+const DEAR_BYTES: u64 = 1 << 20;
 
 /// A batch that the cluster has acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +67,8 @@ pub struct Target<'a> {
     pub file: Option<&'a str>,
     /// Whether it is worth asking the nodes which of them is free.
     pub is_large: bool,
+    /// By which another thread watches it.
+    pub flight: Option<&'a Flight>,
 }
 
 impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
@@ -88,6 +91,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             with: None,
             file: None,
             is_large: false,
+            flight: None,
         }
     }
 }
@@ -231,7 +235,9 @@ impl Client {
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<(StatusCode, Bytes), Error> {
-        let sender = sender.map(|it| it.to_string());
+        let (sender, unwatched) = (sender.map(|it| it.to_string()), Flight::default());
+        let flight = target.flight.unwrap_or(&unwatched);
+        let helper = flight.helper.map(|it| it.to_string());
         let Target { id, graph, delivery, imports, hold, with, .. } = target;
         let [hold, with, held, files] = [
             hold,
@@ -255,6 +261,7 @@ impl Client {
             ("followers", followers.as_deref()),
             ("files", files.as_deref()),
             ("file", target.file),
+            ("helper", helper.as_deref()),
             ("sender", sender.as_deref()),
             ("prefixes", target.prefixes),
             ("imports", imports.as_deref()),
@@ -265,13 +272,12 @@ impl Client {
             ("with", with.as_deref()),
             ("tenth", delivery.filter(|it| !it.tenth).map(|_| "false")),
         ];
-        self.put_streamed(
-            self.node_for_upload(target.is_large),
-            &["batches", id],
-            &parameters,
-            coding,
-            content,
-        )
+        let first = if flight.is_helped() {
+            flight.node.load(Relaxed)
+        } else {
+            self.node_for_upload(target.is_large)
+        };
+        self.put_streamed((first, flight), &["batches", id], &parameters, coding, content)
     }
 
     /// Sends a batch that a restore awaits. `chunks` is called once for each try.
@@ -280,18 +286,21 @@ impl Client {
         C: Iterator<Item = io::Result<Bytes>>,
     {
         let (first, path) = (self.node_for_upload(false), ["admin", "restore", "batches", id]);
-        saved(self.put_streamed(first, &path, &[], BYTES, |body| write_framed(chunks(), body))?)
+        saved(self.put_streamed((first, &Flight::default()), &path, &[], BYTES, |body| {
+            write_framed(chunks(), body)
+        })?)
     }
 
     fn put_streamed(
         &self,
-        first: usize,
+        (first, flight): (usize, &Flight),
         path: &[&str],
         parameters: &[(&str, Option<&str>)],
         (media_type, compression): (&str, Compression),
         mut content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<(StatusCode, Bytes), Error> {
-        self.retrying(first, |node| {
+        let mut attempt = |node| {
+            flight.begin_try(node);
             let (blocks, body) = channel();
             let request = self.request(node, Method::PUT, path).query(parameters).body(body);
             let mut request = request.header(CONTENT_TYPE, media_type);
@@ -306,12 +315,19 @@ impl Client {
             std::thread::scope(|scope| {
                 let answer = scope.spawn(move || {
                     let _closes_when_answered = answered;
-                    self.runtime.block_on(self.while_alive(node, Leaving::Early, exchange))?
+                    self.runtime.block_on(async {
+                        let mut is_cancelled = flight.is_cancelled.subscribe();
+                        tokio::select! {
+                            biased;
+                            _ = is_cancelled.wait_for(|it| *it) => Err(Failure::Final(broken_off().into())),
+                            answer = self.while_alive(node, Leaving::Early, exchange) => answer?,
+                        }
+                    })
                 });
-                let mut writer = BodyWriter { client: self, blocks, is_answered, refused: false, bytes: 0 };
+                let mut writer = BodyWriter { client: self, blocks, is_answered, refused: false, flight };
                 let written = writer.write_whole(&mut content);
                 let failed_here = written.err().filter(|_| !writer.refused);
-                let was_much = writer.bytes >= DEAR_BYTES;
+                let was_much = flight.sent_bytes.load(Relaxed) >= DEAR_BYTES;
                 drop(writer);
                 let mut answer = answer.join().expect("no panic while sending");
                 if let Err(Failure::Deferred { is_dear, .. }) = &mut answer {
@@ -319,8 +335,16 @@ impl Client {
                 }
                 failed_here.map_or(answer, |error| Err(Failure::Final(error.into())))
             })
-        })
+        };
+        match flight.helper {
+            Some(_) => attempt(first).map_err(|failure| io::Error::other(failure).into()),
+            None => self.retrying(first, attempt),
+        }
     }
+}
+
+fn broken_off() -> io::Error {
+    io::Error::other("the upload was broken off")
 }
 
 fn saved((status, body): (StatusCode, Bytes)) -> Result<Saved, Error> {
@@ -341,7 +365,7 @@ fn channel() -> (mpsc::Sender<Option<Bytes>>, Body) {
     let body = futures::stream::poll_fn(move |context| {
         received.poll_recv(context).map(|block| match block {
             Some(block_or_end) => block_or_end.map(Ok),
-            None => Some(Err(io::Error::other("the upload was broken off"))),
+            None => Some(Err(broken_off())),
         })
     });
     (blocks, Body::wrap_stream(body))
@@ -370,14 +394,15 @@ struct BodyWriter<'a> {
     is_answered: tokio::sync::watch::Receiver<()>,
     /// Whether the other side stopped taking the body. Then its answer, not the writer's error, says why.
     refused: bool,
-    bytes: usize,
+    flight: &'a Flight,
 }
 
 impl BodyWriter<'_> {
     fn write_whole(&mut self, content: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> io::Result<()> {
         let mut buffered = BufWriter::with_capacity(BLOCK_BYTES, self);
         content(&mut buffered)?;
-        buffered.into_inner().map_err(io::IntoInnerError::into_error)?.send(None)
+        let this = buffered.into_inner().map_err(io::IntoInnerError::into_error)?;
+        this.send(None).map(|()| this.flight.is_sent.store(true, Relaxed))
     }
 
     fn send(&mut self, block: Option<Bytes>) -> io::Result<()> {
@@ -395,7 +420,7 @@ impl BodyWriter<'_> {
 impl Write for BodyWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let block = &bytes[..bytes.len().min(BLOCK_BYTES)];
-        self.bytes += block.len();
+        self.flight.sent_bytes.fetch_add(block.len() as u64, Relaxed);
         self.send(Some(Bytes::copy_from_slice(block)))?;
         Ok(block.len())
     }

@@ -14,7 +14,7 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, Prefixes, PurgeStarted, TagsInPurge, Withdrawal};
+use tessera_api::{Batch, BatchKind, Helper, LateFile, Prefixes, PurgeStarted, TagsInPurge, Withdrawal};
 use tessera_catalog::{DraftCommand, InputCommand, Outcome};
 use tessera_ingest::{Uploads, prefixes};
 use tessera_node::Node;
@@ -44,6 +44,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/parts", get(crate::sources::waiting))
         .route("/holdings", get(crate::releases::holdings))
         .route("/uploads", get(load))
+        .route("/uploads/helper", get(find_helper))
         .route("/prefixes", get(list_prefixes))
         .route("/admin/purge", post(start_purge))
 }
@@ -54,6 +55,19 @@ async fn load(
 ) -> Result<impl IntoResponse, Problem> {
     caller.confirm(&uploads.node).await?;
     Ok(Json(uploads.load()))
+}
+
+async fn find_helper(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Query(late): Query<LateFile>,
+) -> Result<Json<Helper>, Problem> {
+    let helper = uploads.find_helper(&late).await.map(|it| it.0);
+    // All senders ask all the time, and most learn nothing.
+    if helper.is_some() {
+        caller.confirm(&uploads.node).await?;
+    }
+    Ok(Json(Helper { helper }))
 }
 
 #[derive(Deserialize)]

@@ -46,6 +46,7 @@ mod protection;
 mod publication;
 mod publishers;
 mod redaction;
+mod relay;
 mod releases;
 mod reservation;
 mod runs;
@@ -190,6 +191,7 @@ pub fn routes(
     // A router's own layers come after it has chosen the route.
     let routes =
         Router::new().fallback_service(routes).layer(middleware::map_request(in_dataset::take_prefix));
+    relay::serve(node, routes.clone());
     if origins.is_empty() { routes } else { routes.layer(access::cors(origins)) }
 }
 

@@ -10,13 +10,15 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, Delivery, FILES_MEDIA_TYPE, Part, SenderNumber};
-use tessera_ingest::{Condition, InForceTest, Intent, NewBatch, Sender, Uploads};
+use tessera_catalog::NodeId;
+use tessera_ingest::{Condition, InForceTest, Intent, NewBatch, Sender, Uploads, Whereabouts};
 use tessera_node::Node;
 use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
 use crate::body::{check_length, in_turn, while_wanted};
 use crate::if_match::if_match;
+use crate::relay::Relay;
 use crate::releases::Target;
 use crate::{Caller, InDraft, Problem, Role};
 
@@ -45,6 +47,8 @@ pub(crate) struct Options {
     files: Option<u32>,
     /// The name of the file of a release that is only to be staged.
     file: Option<String>,
+    /// The node that is to stage it.
+    helper: Option<u32>,
     /// As in `3/48`.
     sender: Option<String>,
     prefixes: Option<String>,
@@ -97,6 +101,7 @@ impl Options {
                 self.file.is_some() && (!replace || part != Part::Own),
                 "`file` is for a release of the graph's own",
             ),
+            (self.helper.is_some() && self.file.is_none(), "`helper` is for a `file`"),
             (!self.followers.is_empty() && !self.in_force, "`followers` is for `in-force`"),
             (part == Part::Own && self.release.is_some(), "`release` needs a `part`"),
             (self.hold.is_some() && !is_held_import, "`hold` is for an import with a `release`"),
@@ -139,7 +144,7 @@ pub(crate) async fn save(
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
     Query(options): Query<Options>,
-    (version, headers, draft): (Version, HeaderMap, InDraft),
+    (version, headers, draft, relay): (Version, HeaderMap, InDraft, Relay),
     body: Body,
 ) -> Result<Response, Problem> {
     check_length(version, &headers)?;
@@ -147,6 +152,9 @@ pub(crate) async fn save(
     let options = options.with_source_as_release()?;
     options.check()?;
     let (node, Options { replace, part, hold, files, .. }) = (&uploads.node, &options);
+    if let Some(helper) = options.helper.map(NodeId).filter(|_| relay.can_go()) {
+        return relay.pass_on(node, helper, body).await;
+    }
     let (replace, part, hold, tenth) = (*replace, *part, *hold, options.tenth.unwrap_or(*replace));
     // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
     let graph = options.graph.clone().filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
@@ -215,11 +223,13 @@ pub(crate) async fn save(
         ..caller.new_batch(own.clone(), if replace { BatchKind::Replace } else { BatchKind::Add })
     };
     let (created, batch) = if is_list {
-        let located =
-            match uploads.locate(&new, sender(options.sender.as_deref(), &headers, body).await?).await? {
-                Ok(located) => located,
-                Err(awaited) => return Ok((StatusCode::ACCEPTED, Json(awaited)).into_response()),
-            };
+        let list = axum::body::to_bytes(body, LIST_BYTES_MAX).await.map_err(Problem::bad_request)?;
+        let sender = sender(options.sender.as_deref(), &headers, &list)?;
+        let located = match uploads.locate(&new, sender, !relay.can_go()).await? {
+            Whereabouts::Located(located) => located,
+            Whereabouts::Awaited(awaited) => return Ok((StatusCode::ACCEPTED, Json(awaited)).into_response()),
+            Whereabouts::LedBy(leader) => return relay.pass_on(node, leader, list.into()).await,
+        };
         (new.delivery.files, new.body) =
             (Some(located.file_count() as u32), tessera_ingest::Body::Staged(located));
         uploads.save_staged(new).await?
@@ -239,11 +249,10 @@ pub(crate) async fn save(
 }
 
 /// The sender with this `number` of the files that a `list` names.
-async fn sender(number: Option<&str>, headers: &HeaderMap, list: Body) -> Result<Sender, Problem> {
+fn sender(number: Option<&str>, headers: &HeaderMap, list: &[u8]) -> Result<Sender, Problem> {
     let number: SenderNumber = number.unwrap_or("0/1").parse().map_err(Problem::bad_request)?;
-    let list = axum::body::to_bytes(list, LIST_BYTES_MAX).await.map_err(Problem::bad_request)?;
     let files =
-        Vec::from_iter(str::from_utf8(&list).map_err(Problem::bad_request)?.lines().map(str::to_owned));
+        Vec::from_iter(str::from_utf8(list).map_err(Problem::bad_request)?.lines().map(str::to_owned));
     if files.is_empty() {
         return Err(Problem::bad_request("the list names no file"));
     }

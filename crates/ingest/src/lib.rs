@@ -73,7 +73,7 @@ pub use self::fold::FindAges;
 pub use self::later::LaterTerm;
 use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
-pub use self::release::{Body, Located, Sender};
+pub use self::release::{Body, Located, Sender, Whereabouts};
 pub use self::shared::Uploads;
 pub use self::sieve::FindRows;
 pub use self::sources::is_linked;
@@ -382,8 +382,15 @@ impl Uploads {
         let (_counted, room) = (self.receiving.one_more(), pieces.room());
         let left_out = pieces.left_out.clone();
         let opening = new.prefixes.as_deref().map_or_else(|| pieces.opening.clone(), Opening::of_text);
+        let save = async {
+            let pieces = pieces.map(|piece| Ok(piece?));
+            match &new.body {
+                Body::File(name) => Ok((true, Box::pin(self.stage_file(&new, name, pieces, &pace)).await?)),
+                _ => self.upload(new, opening, pieces).await,
+            }
+        };
         let (is_new, batch) = tokio::select! {
-            saved = self.upload(new, opening, pieces.map(|piece| Ok(piece?))) => saved,
+            saved = save => saved,
             error = pace.until_in_the_way(room) => Err(error),
         }?;
         let left_out = left_out.get().cloned().into_iter().chain(batch.left_out.clone());

@@ -23,6 +23,9 @@ struct Lag {
     /// A client cannot be ahead.
     behind: Duration,
     waiting_since: Option<Instant>,
+    /// Of all reads that have ended.
+    bytes: u64,
+    waited: Duration,
 }
 
 impl Pace {
@@ -32,6 +35,12 @@ impl Pace {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         Error::unavailable("the upload comes too slowly, and others are waiting for its memory")
+    }
+
+    /// How many bytes have come, and how long this node has waited for them.
+    pub fn so_far(&self) -> (u64, Duration) {
+        let lag = self.0.lock();
+        (lag.bytes, lag.waited + lag.waiting_since.map_or(Duration::ZERO, |it| it.elapsed()))
     }
 
     fn is_slow(&self) -> bool {
@@ -54,6 +63,8 @@ impl<R: Read> Read for Timed<R> {
         *lag = Lag {
             behind: behind.saturating_sub(Duration::from_secs(bytes as u64) / RATE_MIN),
             waiting_since: None,
+            bytes: lag.bytes + bytes as u64,
+            waited: lag.waited + since.elapsed(),
         };
         Ok(bytes)
     }

@@ -12,6 +12,7 @@ mod expectations;
 mod forked_histories;
 mod forked_sources;
 mod gate;
+mod helpers;
 mod histories;
 mod ids;
 mod isolation;

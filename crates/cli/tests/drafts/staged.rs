@@ -7,14 +7,14 @@ use tessera_testkit::cluster::{Cluster, SmallDisk, retried, wait_until};
 use crate::repeats::REPLACE;
 use crate::{Site, TESSERA};
 
-const LIST: &str = "application/vnd.tessera.files";
+pub const LIST: &str = "application/vnd.tessera.files";
 
 impl Site {
-    fn stage(&self, node: usize, (release, file): (&str, &str), rows: &str) -> u16 {
+    pub fn stage(&self, node: usize, (release, file): (&str, &str), rows: &str) -> u16 {
         self.put_batch(node, &format!("{release}?replace=true&graph=x:lab&file={file}"), rows).status
     }
 
-    fn save_list(&self, node: usize, release: &str, files: &str) -> u16 {
+    pub fn save_list(&self, node: usize, release: &str, files: &str) -> u16 {
         retried(|| {
             self.send(node, "PUT", &format!("/batches/{release}?replace=true&graph=x:lab"), LIST, files)
         })

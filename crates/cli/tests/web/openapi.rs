@@ -46,6 +46,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("put /batches/bad", TURTLE, "<x:a> oops", 400),
     ("get /batches/genes", "", "", 200),
     ("get /uploads", "", "", 200),
+    ("get /uploads/helper?bytes=1&seconds=1&since=1&parts=1", "", "", 200),
     ("get /batches/bad", "", "", 404),
     ("post /runs?rebuild=true", "", "", 202),
     ("get /runs/1", "", "", 200),

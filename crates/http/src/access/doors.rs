@@ -38,7 +38,7 @@ impl Door {
         let role = match parts[..] {
             ["healthz" | "readyz" | "" | "openapi.yaml" | "login"] | ["console", _, ..] => return None,
             ["admin", _, ..] => Role::Admin,
-            ["corrections" | "drafts" | "holdings", ..] => Role::Write,
+            ["corrections" | "drafts" | "holdings", ..] | ["uploads", "helper"] => Role::Write,
             ["sparql"] | ["queries", _] => Role::Read,
             _ if method.is_safe() => Role::Read,
             _ => Role::Write,
@@ -56,7 +56,7 @@ impl Door {
             | ("DELETE", ["corrections", _])
             | ("POST", ["runs"])
             | ("DELETE", ["queries", _])
-            | ("GET", ["obo-iris"]) => Shows::Own,
+            | ("GET", ["obo-iris"] | ["uploads", "helper"]) => Shows::Own,
             (
                 "GET",
                 ["store" | "prefixes" | "graphs" | "explain"]

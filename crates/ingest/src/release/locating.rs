@@ -22,7 +22,7 @@ use crate::{NewBatch, Uploads};
 
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A node that has failed within this time is asked only once.
-const DOUBTED_FOR: Duration = Duration::from_secs(60);
+pub(super) const DOUBTED_FOR: Duration = Duration::from_secs(60);
 
 /// Where all the files of a release are.
 #[derive(Default)]
@@ -37,6 +37,16 @@ pub struct Located {
     pub(crate) tokens: BTreeSet<String>,
     /// For a sender that repeats its part of a saved release: its number, and that of all.
     pub(crate) repeated_part: Option<(u32, u32)>,
+}
+
+/// What comes of a list of files.
+pub enum Whereabouts {
+    /// The release can be saved.
+    Located(Located),
+    /// It cannot yet.
+    Awaited(Awaited),
+    /// All senders have come, and this other node had better lead them.
+    LedBy(NodeId),
 }
 
 impl Located {
@@ -57,8 +67,8 @@ pub(super) enum About {
     Lists(BTreeSet<u32>),
     /// This one has staged its files.
     Sender(Sender),
-    /// A file has been staged with this content, so any other of its name is out of date.
-    Staged(String, Key, Sent),
+    /// A file has been staged with this content, so any other of its name is out of date. The node comes with its speed if it is now free.
+    Staged { file: String, key: Key, sent: Sent, by: Option<(NodeId, Option<f64>)> },
     /// It is cut off from some others, and is to leave the release to them.
     CutOff,
 }
@@ -77,6 +87,7 @@ pub(super) struct Holding {
     /// How many of all its files have each.
     keys: BTreeMap<Key, usize>,
     pub can_help: bool,
+    speed: Option<f64>,
     files: Vec<(String, Held)>,
     pub senders: Vec<Sender>,
 }
@@ -133,7 +144,8 @@ impl Uploads {
                 About::CutOff => {
                     discard(release.leave(&name, Some(Lack::Links), &"it is cut off from other nodes"))
                 }
-                About::Staged(file, key, sent) => {
+                About::Staged { file, key, sent, by } => {
+                    by.into_iter().for_each(|(node, speed)| self.staged.helping.lock().hear(node, speed));
                     if release.files.get(&file).is_some_and(|it| (it.key, it.sent) != (key, sent)) {
                         discard(release.files.remove(&file));
                     }
@@ -153,7 +165,8 @@ impl Uploads {
         let files = files.into_iter().map(|(name, it)| (name, held(&it))).collect();
         let has_room = self.node.files.store.room_bytes().is_ok_and(|it| it > 0);
         let can_help = has_room && self.check_may_take(&name).is_ok();
-        Ok(Holding { own_key: self.staged.key_for(&name), keys, can_help, files, senders })
+        let speed = self.staged.helping.lock().speed().filter(|_| can_help);
+        Ok(Holding { own_key: self.staged.key_for(&name), keys, can_help, speed, files, senders })
     }
 
     /// What each of the `nodes` has that answers.
@@ -209,19 +222,24 @@ impl Uploads {
         &self,
         new: &NewBatch,
         mut sender: Sender,
-    ) -> Result<Result<Located, Awaited>, Error> {
+        must_lead: bool,
+    ) -> Result<Whereabouts, Error> {
         let (name, _) = (Name::of(new), new.scope()?);
         sender.token.clone_from(&new.intent.token);
         let catalog = self.node.catalog_with_batch(&name.id).await?;
         let holdings =
             self.look(&catalog, &name, About::Files(Some(sender.files.iter().cloned().collect()))).await;
         let (missing, located, _) = find(&holdings, name.saved_key(&catalog), &sender.files)?;
+        let speeds = holdings.iter().filter_map(|(node, it)| Some((*node, it.speed?))).collect();
+        let leader = self.better_leader(speeds).filter(|_| !must_lead && name.needs_rows(&catalog));
         match sender.count {
             _ if !missing.is_empty() => {
-                Ok(Err(Awaited { files: Vec::from_iter(missing), parts: Vec::new() }))
+                Ok(Whereabouts::Awaited(Awaited { files: Vec::from_iter(missing), parts: Vec::new() }))
             }
-            1 if !catalog.inputs.parts().contains_key(&name.id) => Ok(Ok(located)),
-            _ => self.join(&name, sender, located).await,
+            1 if !catalog.inputs.parts().contains_key(&name.id) => {
+                Ok(leader.map_or(Whereabouts::Located(located), Whereabouts::LedBy))
+            }
+            _ => self.join(&name, sender, located, leader).await,
         }
     }
 }

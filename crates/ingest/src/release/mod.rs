@@ -1,6 +1,6 @@
 //! Saves of a release only what differs from its source's head. All nodes take part, and no row passes through any one of them.
 //!
-//! Each file is [*staged*](staging) by the node that it is sent to: parsed, filtered, hashed and kept in a scratch file. The request that
+//! Each file is [*staged*](staging) by the node that it is sent to, or by a [helper](helping): parsed, filtered, hashed and kept in a scratch file. The request that
 //! names all files [finds](locating) them, and [leads](leading) the [nodes](following) through the steps of [`tessera_difference`].
 //! Those write the chunks, and that request saves them as one batch, on condition that the head is still the one that was read.
 //!
@@ -9,6 +9,7 @@
 
 mod dealing;
 mod following;
+mod helping;
 mod leading;
 mod locating;
 mod messages;
@@ -26,7 +27,7 @@ use tessera_catalog::Refusal;
 use tessera_consensus::GuardCheck;
 
 pub(crate) use self::leading::{Compared, Comparison, chunks_of};
-pub use self::locating::Located;
+pub use self::locating::{Located, Whereabouts};
 pub use self::senders::Sender;
 pub(crate) use self::staged::Staged;
 use crate::{NewBatch, Uploads};
@@ -93,5 +94,6 @@ pub(crate) fn just_saved() -> tessera_node::Error {
 pub(crate) fn start(uploads: &Arc<Uploads>) {
     locating::serve(uploads);
     following::serve(uploads);
+    helping::serve(uploads);
     uploads.node.spawn("staged files", staged::keep_tidy(uploads.clone()));
 }

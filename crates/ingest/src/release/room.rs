@@ -18,7 +18,7 @@ use crate::Uploads;
 /// A release that nobody has named for so long makes way on a disk that is short of room, and after the second time on a full one.
 const ABANDONED_AFTER: (Duration, Duration) = (Duration::from_secs(1800), Duration::from_secs(60));
 /// A node that has left a release takes part again after this time. If it lacked room, it does once it has a quarter more.
-const REFUSAL_LASTS: Duration = Duration::from_secs(600);
+pub(super) const REFUSAL_LASTS: Duration = Duration::from_secs(600);
 /// What a comparison takes of a node's memory for each row of its share, and at least.
 const MEMORY_BYTES_PER_ROW: u64 = 64;
 const MEMORY_BYTES_MIN: u64 = 2 << 20;

@@ -10,7 +10,7 @@ use tessera_api::{Awaited, Parted, SenderNumber};
 use tessera_catalog::{Catalog, Health, InputCommand, NodeId, Parts, PartsChange, Refusal};
 use tessera_node::{Error, now_ms};
 
-use super::locating::{About, Located, find};
+use super::locating::{About, Located, Whereabouts, find};
 use super::staged::Sent;
 use super::{Name, just_saved};
 use crate::{Uploads, without_ending};
@@ -126,13 +126,14 @@ impl Uploads {
         Ok(Ok(Located { parts: parts.collect(), ..located }))
     }
 
-    /// For a `sender` whose `own` files are staged. Gives the files of all senders, or the numbers of those that have yet to come.
+    /// For a `sender` whose `own` files are staged. If it is the last, the files of all are found, unless there is a better `leader`.
     pub(super) async fn join(
         &self,
         name: &Name,
         sender: Sender,
         own: Located,
-    ) -> Result<Result<Located, Awaited>, Error> {
+        leader: Option<NodeId>,
+    ) -> Result<Whereabouts, Error> {
         let mut catalog = self.node.catalog_with_batch(&name.id).await?;
         if name.needs_rows(&catalog) {
             // Whoever finds this sender on record must be able to find its list.
@@ -144,7 +145,7 @@ impl Uploads {
             catalog = self.node.catalog_with_batch(&name.id).await?;
         }
         if !name.needs_rows(&catalog) {
-            return sender.repeat(&catalog, name, own).map(Ok);
+            return sender.repeat(&catalog, name, own).map(Whereabouts::Located);
         }
         let Some(record) = catalog.inputs.parts().get(&name.id) else {
             return Err(Error::unavailable("the release has just been saved and withdrawn"));
@@ -160,8 +161,11 @@ impl Uploads {
                 _ if catalog.inputs.parts().iter().any(is_of_other_token) => {
                     Err(Refusal::OtherParts("token".into()).into())
                 }
-                _ => Ok(Err(Awaited { files: Vec::new(), parts: record.awaited() })),
+                _ => Ok(Whereabouts::Awaited(Awaited { files: Vec::new(), parts: record.awaited() })),
             };
+        }
+        if let Some(leader) = leader {
+            return Ok(Whereabouts::LedBy(leader));
         }
 
         let began = Instant::now();
@@ -171,7 +175,7 @@ impl Uploads {
                 return Err(just_saved());
             }
             match self.find_parts(&now, (name, record), &sender).await? {
-                Ok(located) => return Ok(Ok(located)),
+                Ok(located) => return Ok(Whereabouts::Located(located)),
                 Err((parts, is_any_absent)) if !is_any_absent || began.elapsed() > ABSENCE_MAX => {
                     break parts;
                 }

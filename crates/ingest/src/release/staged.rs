@@ -12,7 +12,7 @@ use tessera_node::{Error, Node};
 use tessera_peer::Room;
 
 use super::Name;
-use super::room::{Lack, places_for_files};
+use super::room::{Lack, REFUSAL_LASTS, places_for_files};
 use super::senders::Sender;
 use super::staging::Screen;
 use super::transfers::Inbox;
@@ -40,6 +40,7 @@ pub(crate) struct Staged {
     pub(super) memory: Room,
     /// For the files that are coming in.
     pub(super) places: Arc<tokio::sync::Semaphore>,
+    pub(super) helping: Mutex<super::helping::Helping>,
     pub(super) scopes: Mutex<super::dealing::KnownScopes>,
 }
 
@@ -103,12 +104,13 @@ pub(super) fn discard(files: impl Send + 'static) {
 
 impl Staged {
     pub fn new(node: &Node) -> Self {
-        let (releases, keys, shares, scopes) = Default::default();
+        let (releases, keys, shares, scopes, helping) = Default::default();
         Self {
             releases,
             keys,
             shares,
             scopes,
+            helping,
             memory: Room::new(node.config.memory().uploads),
             places: places_for_files(node),
         }
@@ -116,6 +118,22 @@ impl Staged {
 
     pub(super) fn has_rows(&self) -> bool {
         self.releases.lock().values().any(|it| it.open_files() > 0)
+    }
+
+    /// How many all its files have.
+    pub(super) fn rows(&self) -> u64 {
+        let releases = self.releases.lock();
+        releases
+            .values()
+            .flat_map(|it| it.files.values())
+            .filter_map(|it| Some(it.rows.as_ref()?.part.rows()))
+            .sum()
+    }
+
+    /// Whether it is comparing no release, and has not lately had to leave one.
+    pub(super) fn may_help(&self) -> bool {
+        let has_left = |it: &Release| it.left.is_some_and(|it| it.0.elapsed() < REFUSAL_LASTS);
+        !self.releases.lock().values().any(|it| it.is_compared() || has_left(it))
     }
 
     /// Whether no other release has rows here, or is being compared.

@@ -15,12 +15,14 @@ use tessera_writes::Masks;
 use tokio::runtime::Handle;
 
 use super::Name;
+use super::helping::Progress;
 use super::locating::About;
 use super::room::{memory_bytes, on_own_thread};
 use super::staged::{File, Rows, Sent};
 use crate::content::Content;
 use crate::distinct::Distinct;
 use crate::filter::View;
+use crate::pace::Pace;
 use crate::sieve::Sieve;
 use crate::{NewBatch, Uploads};
 
@@ -45,6 +47,7 @@ struct Intake {
     /// There is no part if the release is saved already, so that it is only hashed.
     so_far: Mutex<(Option<Part>, Sent, Distinct)>,
     has_part: bool,
+    progress: Option<Arc<Progress>>,
 }
 
 impl Intake {
@@ -62,10 +65,12 @@ impl Intake {
             .transpose()
             .map_err(Error::internal)?
             .unwrap_or_default();
+        failpoint("release-after-piece");
         let (rows, (part, sent, distinct)) =
             (as_sent.as_ref().unwrap_or(&hashed.rows), &mut *self.so_far.lock());
         sent.add(Sent { rows: rows.len() as u64, sum: rows.iter().fold(0, |sum, it| sum.wrapping_add(*it)) });
         distinct.add(rows);
+        self.progress.iter().for_each(|it| it.rows.store(sent.rows, Relaxed));
         let Some(part) = part.as_mut().filter(|_| is_kept) else { return Ok(()) };
         uploads.check_room(&self.name).and_then(|()| part.push(&hashed)).map_err(Error::unavailable)
     }
@@ -87,14 +92,17 @@ impl Uploads {
         new: &NewBatch,
         file_name: &str,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        pace: &Pace,
     ) -> Result<tessera_api::Batch, Error> {
-        let name = Name::of(new);
+        let (name, progress) = (Name::of(new), self.begin_progress(pace));
         let catalog = self.node.catalog_with_batch(&name.id).await?;
         let key = self.key_of(&catalog, &name).await;
-        let file = self.take_in(&catalog, new, key, pieces).await?;
+        let file = self.take_in_watched(&catalog, new, key, pieces, Some(progress.clone())).await?;
+        drop(progress);
         let filtered = file.rows.as_ref().and_then(|it| it.sieve.as_ref()?.filtered());
         let triples = file.sent.rows - filtered.map_or(0, |it| it.triples);
-        let staged = About::Staged(file_name.to_owned(), key, file.sent);
+        let by = self.node.consensus.holder().map(|it| (it.node, self.speed_if_free()));
+        let staged = About::Staged { file: file_name.to_owned(), key, sent: file.sent, by };
         self.staged.insert(&name, file_name, file)?;
         self.look(&self.node.consensus.local(), &name, staged).await;
         failpoint("release-after-file");
@@ -108,6 +116,17 @@ impl Uploads {
         new: &NewBatch,
         key: [u8; 16],
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<File, Error> {
+        self.take_in_watched(catalog, new, key, pieces, None).await
+    }
+
+    async fn take_in_watched(
+        self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
+        new: &NewBatch,
+        key: [u8; 16],
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        progress: Option<Arc<Progress>>,
     ) -> Result<File, Error> {
         let name = Name::of(new);
         let (screen, has_part) = (self.screen(catalog, &name).await?, name.needs_rows(catalog));
@@ -125,7 +144,7 @@ impl Uploads {
         }
         let part = has_part.then(|| Part::new(&self.node.config.data, memory_bytes(&self.node)));
         let so_far = Mutex::new((part, Sent::default(), Distinct::default()));
-        let intake = Arc::new(Intake { name, hasher: Hasher::new(key), content, so_far, has_part });
+        let intake = Arc::new(Intake { name, hasher: Hasher::new(key), content, so_far, has_part, progress });
         self.take_pieces(&intake, pieces).await?;
 
         let (core, (part, sent, distinct)) =

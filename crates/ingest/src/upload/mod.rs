@@ -38,7 +38,7 @@ use crate::filter::View;
 use crate::reach::Reached;
 use crate::refill::Origin;
 use crate::sieve::Sieve;
-use crate::{Body, Filter, Graphs, NewBatch, Uploads, prefixes, record};
+use crate::{Filter, Graphs, NewBatch, Uploads, prefixes, record};
 
 /// What the pieces of one upload share.
 pub(crate) struct UploadState {
@@ -130,9 +130,6 @@ impl Uploads {
         opening: Opening,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
-        if let Body::File(name) = &new.body {
-            return Ok((true, self.stage_file(&new, name, pieces).boxed().await?));
-        }
         let mut content = new.content()?;
         content.has_one_graph |= new.has_one_graph;
         content.is_patch = new.intent.is_patch;

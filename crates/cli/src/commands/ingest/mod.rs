@@ -13,6 +13,7 @@ mod refill;
 mod release;
 mod repeat;
 mod send;
+mod sharing;
 mod spool;
 mod staged;
 mod stamp;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tessera_api::{ListedBatch, Problem};
-use tessera_client::{Saved, Target};
+use tessera_client::{Flight, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Opening, Source, UNNAMED_GRAPH};
 
 use super::inputs::{Input, file_bytes};
@@ -165,7 +165,7 @@ impl Ingest {
         Input { path, stamp, .. }: &Input,
         (format, packed): (Format, Compression),
     ) -> SendResult {
-        let mut file = Metered::new(File::open(path)?, self);
+        let mut file = Metered { flight: target.flight, ..Metered::new(File::open(path)?, self) };
         if let (Some(bytes @ parsed::FILE_BYTES_MIN..), Format::NTriples | Format::NQuads, Compression::None) =
             (upload.bytes(), format, packed)
             && target.file.is_none()
@@ -268,6 +268,7 @@ fn explain(error: tessera_client::Error, path: &Path, format: Format) -> anyhow:
 pub(super) struct Metered<'a, R> {
     reader: R,
     ingest: &'a Ingest,
+    flight: Option<&'a Flight>,
     position: u64,
     furthest: u64,
     /// A terminal would wait if it were read again.
@@ -292,11 +293,12 @@ impl<R: Read> Read for Metered<'_, R> {
 
 impl<'a, R> Metered<'a, R> {
     fn new(reader: R, ingest: &'a Ingest) -> Self {
-        Self { reader, ingest, position: 0, furthest: 0, has_ended: false }
+        Self { reader, ingest, flight: None, position: 0, furthest: 0, has_ended: false }
     }
 
     pub fn reach(&mut self, position: u64) {
         self.position = position;
+        self.flight.inspect(|it| it.read_bytes.store(position, Relaxed));
         let gained = self.position.saturating_sub(self.furthest);
         self.furthest += gained;
         let Ingest { done_bytes, total_bytes, progress, .. } = self.ingest;

@@ -4,22 +4,20 @@
 
 use std::collections::HashMap;
 
-use tessera_api::{Awaited, Part};
+use tessera_api::{Awaited, Part, WORKERS_FOR_A_FILE};
 use tessera_client::{Saved, Target};
 
 use super::inputs::{Input, file_bytes};
 use super::send::{LARGE_BYTES, prefixes_of};
+use super::sharing::Sharing;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 use crate::output::print;
-use crate::parallel::in_parallel;
 
 /// A node keeps each file open. More are parsed here.
 const FILES_MAX: usize = 1000;
 /// How often the files that nodes have lost are sent again.
 const ROUNDS_MAX: usize = 10;
-/// One file keeps so many of a node's workers busy.
-const WORKERS_FOR_A_FILE: usize = 3;
 
 impl Ingest {
     pub(super) fn is_staged(&self, upload: &Upload) -> bool {
@@ -42,15 +40,16 @@ impl Ingest {
         upload.files.iter().map(name).collect()
     }
 
-    /// Further large files would only wait for a node's cores and memory, until they time out.
-    fn files_at_once(&self, has_large: bool) -> usize {
-        let nodes = self.client.node_count();
-        let wanted = self.args.jobs.max(nodes);
+    /// Further large files would only wait for a node's cores and memory, until they time out. Small ones are not worth a helper.
+    fn sharing(&self, has_large: bool) -> Sharing<'_> {
+        let (client, named) = (&self.client, self.client.node_count());
+        let (own_max, parts) = (self.args.jobs.max(named), self.args.part.map_or(1, |it| it.count));
         if !has_large {
-            return wanted;
+            return Sharing { client, own_max, helped_max: 0, parts };
         }
-        let workers = self.client.status().ok().and_then(|it| it.nodes.iter().map(|it| it.workers).min());
-        wanted.min(nodes * workers.unwrap_or(1).div_ceil(WORKERS_FOR_A_FILE).max(1))
+        let nodes = client.status().map(|it| it.nodes).unwrap_or_default();
+        let each = nodes.iter().map(|it| it.workers).min().unwrap_or(1).div_ceil(WORKERS_FOR_A_FILE).max(1);
+        Sharing { client, own_max: own_max.min(named * each), helped_max: own_max.max(nodes.len()), parts }
     }
 
     /// Gives the acknowledgement, or else the other senders that the release waits for.
@@ -79,10 +78,11 @@ impl Ingest {
                     names.len()
                 ));
             }
-            let has_large = due.iter().any(|(file, _)| file_bytes(&file.path) >= Some(LARGE_BYTES));
-            in_parallel(&due, self.files_at_once(has_large), |&(file, name)| {
-                let is_large = file_bytes(&file.path) >= Some(LARGE_BYTES);
-                let target = Target { file: Some(name), with: None, imports: &[], is_large, ..target };
+            let bytes = Vec::from_iter(due.iter().map(|(file, _)| file_bytes(&file.path).unwrap_or(0)));
+            self.sharing(bytes.iter().any(|it| *it >= LARGE_BYTES)).send_all(&bytes, |at, flight| {
+                let ((file, name), is_large, flight) = (due[at], bytes[at] >= LARGE_BYTES, Some(flight));
+                let target =
+                    Target { file: Some(name), with: None, imports: &[], is_large, flight, ..target };
                 let left_out = self.send_one(target, upload, file, false)?.batch.left_out;
                 left_out.iter().for_each(|what| {
                     self.progress.line(format!("left out of {}: {what}", file.path.display()))

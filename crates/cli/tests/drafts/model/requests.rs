@@ -211,10 +211,30 @@ impl History {
         let words = format!("ingest --replace {option} {} {} {again_option}", name(source), self.id());
         let is_free =
             source.graphs(&rows).iter().all(|it| state.owners.get(it).is_none_or(|it| *it == source));
-        assert_eq!(self.write(&words, &path), is_free, "{rows:?}");
+        let is_saved = match self.random.u8(..4) {
+            0 => self.send_passed_on(&format!("{}={}&again={again}", &option[2..], name(source)), &rows),
+            _ => self.write(&words, &path),
+        };
+        assert_eq!(is_saved, is_free, "{rows:?}");
         if is_free {
             self.note(vec![Effect::Release(source, rows, again || !state.sources.contains(&source))]);
         }
+    }
+
+    /// Stages a file for each thing, some by way of a helper, and some twice. The one node is its own helper.
+    fn send_passed_on(&mut self, options: &str, rows: &Rows) -> bool {
+        let path = format!("/batches/passed-{}?replace=true&tenth=false&{options}", self.random.u32(..));
+        let (helper, mut list) = (format!("&helper={}", self.site.number_of(0)), String::new());
+        for thing in BTreeSet::from_iter(rows.iter().map(|it| it.1)) {
+            let text = String::from_iter(rows.iter().filter(|it| it.1 == thing).map(quad));
+            for way in &["", &helper, ""][self.random.usize(..2)..self.random.usize(2..4)] {
+                let answer =
+                    self.site.ask("PUT", &format!("{path}&file={thing}{way}"), "application/n-quads", &text);
+                assert_eq!(answer.status, 202, "{answer:?}");
+            }
+            list += &format!("{thing}\n");
+        }
+        matches!(self.site.ask("PUT", &path, crate::staged::LIST, &list).status, 200 | 201)
     }
 
     /// The publisher's own.
