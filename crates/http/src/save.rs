@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, Delivery, FILES_MEDIA_TYPE, Part, SenderNumber};
 use tessera_catalog::NodeId;
-use tessera_ingest::{Condition, InForceTest, Intent, NewBatch, Sender, Uploads, Whereabouts};
+use tessera_ingest::{Condition, InForceTest, Intent, Located, NewBatch, Sender, Uploads, Whereabouts};
 use tessera_node::Node;
 use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
@@ -223,13 +223,11 @@ pub(crate) async fn save(
         ..caller.new_batch(own.clone(), if replace { BatchKind::Replace } else { BatchKind::Add })
     };
     let (created, batch) = if is_list {
-        let list = axum::body::to_bytes(body, LIST_BYTES_MAX).await.map_err(Problem::bad_request)?;
-        let sender = sender(options.sender.as_deref(), &headers, &list)?;
-        let located = match uploads.locate(&new, sender, !relay.can_go()).await? {
-            Whereabouts::Located(located) => located,
-            Whereabouts::Awaited(awaited) => return Ok((StatusCode::ACCEPTED, Json(awaited)).into_response()),
-            Whereabouts::LedBy(leader) => return relay.pass_on(node, leader, list.into()).await,
-        };
+        let located =
+            match locate(&uploads, &new, (options.sender.as_deref(), &headers, body), &relay).await? {
+                Ok(located) => located,
+                Err(answer) => return Ok(answer),
+            };
         (new.delivery.files, new.body) =
             (Some(located.file_count() as u32), tessera_ingest::Body::Staged(located));
         uploads.save_staged(new).await?
@@ -246,6 +244,34 @@ pub(crate) async fn save(
     }
     let batch = caller.acknowledgement(node, batch).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)).into_response())
+}
+
+/// The files of a release that this node is to lead, or else the answer to the `list` of the sender with this `number`.
+async fn locate(
+    uploads: &Uploads,
+    new: &NewBatch,
+    (number, headers, list): (Option<&str>, &HeaderMap, Body),
+    relay: &Relay,
+) -> Result<Result<Located, Response>, Problem> {
+    let list = axum::body::to_bytes(list, LIST_BYTES_MAX).await.map_err(Problem::bad_request)?;
+    let (sender, mut must_lead) = (sender(number, headers, &list)?, !relay.can_go());
+    loop {
+        match uploads.locate(new, sender.clone(), must_lead).await? {
+            Whereabouts::Located(located) => return Ok(Ok(located)),
+            Whereabouts::Awaited(it) => return Ok(Err((StatusCode::ACCEPTED, Json(it)).into_response())),
+            Whereabouts::LedBy(leader) => {
+                match relay.pass_on(&uploads.node, leader, list.clone().into()).await {
+                    Ok(answer) if !may_be_of_one_node(answer.status()) => return Ok(Err(answer)),
+                    _ => must_lead = true,
+                }
+            }
+        }
+    }
+}
+
+/// Whether another node might have answered otherwise. Not all need know the provider of a token.
+fn may_be_of_one_node(status: StatusCode) -> bool {
+    status.is_server_error() || matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
 }
 
 /// The sender with this `number` of the files that a `list` names.

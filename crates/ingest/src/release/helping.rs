@@ -100,6 +100,14 @@ pub(super) fn serve(uploads: &Arc<Uploads>) {
 }
 
 impl Progress {
+    pub fn log(&self, batch: &str) {
+        if let Some(Measure { rows, bytes, .. }) = self.measure() {
+            let [ms, waited_ms] =
+                [self.began.elapsed(), self.pace.so_far().1].map(|it| it.as_millis() as u64);
+            tracing::info!(batch, rows, bytes, ms, waited_ms, "staged a file");
+        }
+    }
+
     fn measure(&self) -> Option<Measure> {
         let (rows, (bytes, waited), time) =
             (self.rows.load(Relaxed), self.pace.so_far(), self.began.elapsed());

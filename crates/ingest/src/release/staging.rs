@@ -98,6 +98,7 @@ impl Uploads {
         let catalog = self.node.catalog_with_batch(&name.id).await?;
         let key = self.key_of(&catalog, &name).await;
         let file = self.take_in_watched(&catalog, new, key, pieces, Some(progress.clone())).await?;
+        progress.log(&name.id);
         drop(progress);
         let filtered = file.rows.as_ref().and_then(|it| it.sieve.as_ref()?.filtered());
         let triples = file.sent.rows - filtered.map_or(0, |it| it.triples);

@@ -137,7 +137,12 @@ impl Uploads {
             let Unsaved { id, upload, read_at, .. } = batch;
             let mut files = Vec::from_iter(upload.chunks.iter_mut().map(|chunk| &mut chunk.file));
             if read_at.is_none_or(|at| at.elapsed() > READ_AGAIN_AFTER) {
+                let (began, chunks) = (Instant::now(), files.len());
                 self.read_back(files).await?;
+                if began.elapsed() > READ_AGAIN_AFTER {
+                    let ms = began.elapsed().as_millis() as u64;
+                    tracing::info!(batch = id, chunks, ms, "read back the copies of a batch");
+                }
                 *read_at = Some(Instant::now());
             } else {
                 let catalog = self.node.consensus.local();
