@@ -7,6 +7,8 @@ mod cleaning;
 mod common;
 #[path = "graphs/dense.rs"]
 mod dense;
+#[path = "graphs/hierarchies.rs"]
+mod hierarchies;
 #[path = "graphs/layers.rs"]
 mod layers;
 #[path = "graphs/limits.rs"]

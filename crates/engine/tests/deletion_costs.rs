@@ -1,5 +1,8 @@
 //! Deletions that are easy to make dear. Each counts its work against that of building the closure.
 
+#[path = "deletion_costs/hierarchies.rs"]
+mod hierarchies;
+
 use std::sync::Mutex;
 
 use tessera_conformance::turtle;
@@ -382,6 +385,16 @@ fn a_hub_that_loses_a_reason_in_every_round_is_not_searched_in_each() {
     let heads = (1..=30).map(|it| (format!(":p{it}_0 a :Cold"), true));
     let Outcome { gave_way, statistics, .. } = delete_among(&owl_horst(), &staying, heads);
     assert!(!gave_way && statistics.work < 16 * BOXES, "{statistics:?}");
+}
+
+/// The freezer is the only suspect, and each of its other 300,000 boxes is a reason.
+#[test]
+fn one_lost_link_of_a_hub_does_not_list_the_others() {
+    const BOXES: u64 = 300_000;
+    let boxes = (0..BOXES).map(|it| (format!(":box{it} a :Cold ; :to :freezer"), it == 7));
+    let Outcome { gave_way, statistics, .. } =
+        delete_among(&owl_horst(), ":Cold owl:onProperty :to ; owl:allValuesFrom :Cold .", boxes);
+    assert!(!gave_way && statistics.work < BOXES, "{statistics:?}");
 }
 
 /// The freezer is spared when it loses one link, and is put off when its other reason goes too. Then it must go, with what is behind it.

@@ -39,6 +39,8 @@ pub struct AttemptSpec {
     pub first_round: u32,
     /// Whether the run computes its closure anew, in this attempt or since an earlier one.
     pub is_rebuild: bool,
+    /// The room that a rebuild would need on each disk.
+    pub rebuild_bytes: u64,
     /// Whether it begins a run that has only a few triples to load.
     pub is_small: bool,
     /// Whether it starts from the version that the process's last attempt has published.

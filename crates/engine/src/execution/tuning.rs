@@ -59,6 +59,8 @@ pub struct Tuning {
     /// Retiring triples gives way to a rebuild when it has done this share of one's work. Its look-ups are scattered, so it takes
     /// up to three times as long for the same work.
     pub deletion_work_max: f64,
+    /// Whether this process's disk could not take a second closure. If one says so, no retiring gives way.
+    pub lacks_room_for_rebuild: bool,
     /// A deletion's search for reasons is dear if it takes more work than this for each suspect. It is then not repeated in each round.
     pub work_per_suspect_max: u64,
     /// A group with at least this many members stores its state, so that it can be updated. A smaller one is aggregated
@@ -110,6 +112,7 @@ impl Default for Tuning {
             schema_triples_min: 1 << 14,
             index_cost: 10_000.0,
             deletion_work_max: 0.125,
+            lacks_room_for_rebuild: false,
             work_per_suspect_max: 128,
             stored_state_members_min: 32,
             few_groups_max: 64,

@@ -9,8 +9,13 @@
 //!
 //! The share is divided among the workers. When one has used up its part, all stop, since the others would have to wait
 //! for it.
+//!
+//! A rebuild needs the disk for a second closure. Where one worker lacks that, there is no limit.
 
-use crate::state::{Cardinalities, Store};
+use crate::{
+    dataflow::Any,
+    state::{Cardinalities, Store},
+};
 
 /// So many rounds are not held against a changeset, since a rebuild would take its own.
 const FREE_ROUNDS: u64 = 64;
@@ -30,6 +35,8 @@ const PLAN_WORK: u64 = 64;
 const QUAD_WORK: u64 = 16;
 /// If one in so many triples of the input goes, the old closure no longer tells what a rebuild would derive.
 const INPUT_PER_LOST_MIN: u64 = 12;
+/// What is left must be enough for so many joins that are given up.
+const TRIES_MIN: u64 = 8;
 /// The reserve is this many times the share.
 const RESERVE_FACTOR: u64 = 3;
 /// A worker keeps its reserve until it has retired one in so many of its triples. That is twice as many as when a tenth of the
@@ -73,6 +80,18 @@ impl Allowance {
         Self { work: whole, work_at_first: work, reserve: whole - work, retirements, rounds: 0, round_work }
     }
 
+    /// The vote on whether some worker lacks the room for a rebuild.
+    pub fn vote_on_room(store: &Store) -> Any {
+        Any(store.execution.tuning.lacks_room_for_rebuild)
+    }
+
+    /// Takes in the outcome of that vote.
+    pub fn lift_if(&mut self, lacks_room: bool) {
+        if lacks_room {
+            (self.work, self.reserve) = (u64::MAX, 0);
+        }
+    }
+
     /// Adds the fixed amount that only the upper layer may spend.
     pub fn add_for_upper_layer(&mut self, store: &Store) {
         let own = UPPER_LAYER_ROUNDS * self.round_work / store.execution.owning_workers() as u64;
@@ -93,6 +112,11 @@ impl Allowance {
     pub fn for_join(&mut self, plans: usize, given: u64) -> u64 {
         let left = self.spend(plans as u64 * PLAN_WORK);
         if given * TRIPLE_WORK > left { 0 } else { left }
+    }
+
+    /// The work of so many empty `rounds`, as far as it can be spared for a join that may be given up.
+    pub fn for_a_try(&self, rounds: u64) -> u64 {
+        (rounds * self.round_work).min(self.work / TRIES_MIN)
     }
 
     /// Raises what is left to half of the whole, for a deletion's last join. By then a rebuild would save little.

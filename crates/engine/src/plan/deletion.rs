@@ -27,11 +27,9 @@ impl Grounds {
     /// The `schema` must have its births.
     pub fn of(program: &Program, schema: &Broadcast) -> Self {
         let (mut sources, mut functionals) = (HashMap::<Id, Vec<Id>>::new(), BTreeSet::new());
-        for (template, rows) in program.tables().filter(|it| !it.0.mentions_an_alias(&program.constants)) {
+        for (template, rows) in program.tables_without_aliases() {
             let (copy, functional) = (template.copy(), template.functional());
-            let is_certain = |row: &&Row| {
-                !program.removed.contains(&table::rule_of(row)) && table::is_asserted(&template, row, schema)
-            };
+            let is_certain = |row: &&Row| program.is_certain(&template, row, schema);
             for row in rows.iter().filter(|_| copy.is_some() || functional.is_some()).filter(is_certain) {
                 copy.inspect(|&[from, to]| sources.entry(row[to]).or_default().push(row[from]));
                 functionals.extend(functional.map(|(predicate, order)| (row[predicate], order)));
@@ -48,6 +46,37 @@ impl Grounds {
     }
 }
 
+impl Program {
+    fn tables_without_aliases(&self) -> impl Iterator<Item = (Template, Vec<Row>)> {
+        self.tables().filter(|it| !it.0.mentions_an_alias(&self.constants))
+    }
+
+    /// Whether the rule of a `row` stays, and its `schema` is asserted.
+    fn is_certain(&self, template: &Template, row: &Row, schema: &Broadcast) -> bool {
+        !self.removed.contains(&table::rule_of(row)) && table::is_asserted(template, row, schema)
+    }
+
+    /// Each predicate with a transitive one that it is carried along whatever a deletion retires, in order. A transitive predicate
+    /// comes only with itself, and an equivalence not at all. The `schema` must have its births.
+    pub fn firm_chains(&self, schema: &Broadcast) -> Vec<(Id, Id)> {
+        let mut chains = BTreeSet::new();
+        for (template, rows) in self.tables_without_aliases() {
+            let Shape::Chain { carried, along } = template.shape else { continue };
+            let certain = rows.iter().filter(|row| self.is_certain(&template, row, schema));
+            chains.extend(certain.map(|row| (row[carried], row[along])));
+        }
+        let is_plain =
+            |it: Id| it.is_resource() && Some(it) != self.constants.same_as() && !self.closed().contains(&it);
+        let is_firm = |&(carried, along): &(Id, Id)| {
+            is_plain(carried)
+                && is_plain(along)
+                && chains.contains(&(along, along))
+                && (carried == along || !self.may_be_transitive(carried))
+        };
+        chains.iter().copied().filter(is_firm).collect()
+    }
+}
+
 impl Joins {
     /// The joins that find what the rules have derived from the given triples.
     ///
@@ -56,7 +85,19 @@ impl Joins {
         Self::lenient(program, None)
     }
 
-    /// The same for the rules that are being removed. These joins are to be run over all triples.
+    /// Joins that take a given pair of a transitive predicate to all the paths that end in it, and not only to those with one more edge.
+    pub fn leaping(program: &Program) -> Self {
+        let mut joins = Self::default();
+        for (template, rows) in program.tables() {
+            let mut groups = program.group(template.shape, rows);
+            groups.retain(|(_, strategy)| *strategy == Strategy::Transitive);
+            groups.iter_mut().for_each(|(_, strategy)| *strategy = Strategy::Plain);
+            joins.push(Template { shape: Shape::Plain, ..template }, groups, 1..2);
+        }
+        joins
+    }
+
+    /// [`Joins::overdeleting`] for the rules that are being removed. These joins are to be run over all triples.
     pub fn of_removed_rules(program: &Program) -> Self {
         Self::lenient(program, Some(&program.removed))
     }

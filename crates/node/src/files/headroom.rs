@@ -186,6 +186,11 @@ fn own_disk_bytes(catalog: &Catalog, total_bytes: u64, available_bytes: u64) -> 
     )
 }
 
+/// The room that each disk needs for the closure to be built anew beside the old one.
+pub fn rebuild_bytes(catalog: &Catalog) -> u64 {
+    REBUILD_OVER_CLOSURE * closure_bytes_per_node(catalog)
+}
+
 /// A rebuild deals out the partitions anew, so what this node has now does not matter.
 fn closure_bytes_per_node(catalog: &Catalog) -> u64 {
     let segments = catalog.latest_closures().flat_map(|it| it.partitions.iter().flatten());

@@ -46,6 +46,7 @@ pub(crate) use self::store::FOLDERS;
 pub use self::store::{FOLDERS_WITH_COPIES, FileStore};
 pub use self::stored::{label_of, may_be_chunk};
 pub use self::tasks::start;
+pub use headroom::rebuild_bytes;
 
 /// This node's files, and the way to other nodes' files.
 #[derive(Clone)]

@@ -118,6 +118,7 @@ impl Resident<'_> {
                 filtered_input: spec.graphs.is_some(),
                 scratch: spec.config.data.clone(),
                 outgrows_page_cache: spec.segment_bytes() > spec.config.memory_bytes / 4 * 5,
+                lacks_room_for_rebuild: self.store.room_bytes().is_ok_and(|it| it < spec.rebuild_bytes),
                 ..Tuning::default()
             },
         };

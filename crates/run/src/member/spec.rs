@@ -67,6 +67,7 @@ pub fn prepare(
         start,
         first_round: catalog.next_round(slot),
         is_rebuild: catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild),
+        rebuild_bytes: tessera_node::files::rebuild_bytes(catalog),
         is_small: catalog.is_small_change(slot),
         is_sequel: false,
         workers,

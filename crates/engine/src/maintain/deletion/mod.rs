@@ -2,7 +2,8 @@
 //!
 //! 1. The changeset's first round retires the triples that lost their last graph, and judges all that removed rules derive.
 //! 2. Each further round joins what the last one retired with the closure as it was before the changeset. What that derives is
-//!    *suspect*, and is retired too, unless it is asserted or has older [`support`]. [`cliques`] need more care, and so
+//!    *suspect*, and is retired too, unless it is asserted, has older [`support`], or is still passed along a [`hierarchy`].
+//!    [`cliques`] need more care, and so
 //!    do the [`spared`] triples that mention one. A suspect whose search was [`dear`] is not searched again until nothing else is left to retire.
 //! 3. When nothing more is retired, all that is left is true. The candidates are then the retired triples that follow from
 //!    it in one step, the [`input`] that stood behind retired triples, and what the changeset adds. Ordinary rounds do the rest.
@@ -15,8 +16,11 @@
 
 mod cliques;
 mod dear;
+mod hierarchy;
 mod input;
+mod leaps;
 mod leavers;
+mod paths;
 mod retirements;
 mod search;
 mod spared;
@@ -30,7 +34,9 @@ use tessera_store::{Id, SortedRun, Span, Tuples};
 
 use self::{
     cliques::Threatened,
-    search::Reasons,
+    hierarchy::Hierarchies,
+    leaps::Leaps,
+    search::{Reasons, take_out},
     support::{Support, Suspects},
 };
 pub(crate) use self::{retirements::Retirements, support::unsupported};
@@ -55,6 +61,8 @@ pub(crate) struct Deletion<'a> {
     /// The join that has been run for the last round's retirements while they were filed.
     early: Option<Early>,
     support: Support,
+    hierarchies: Hierarchies,
+    leaps: Leaps,
     /// The suspects that stay unless they turn out to have a clique among their terms.
     /// `None` only if no worker has any, and then on all.
     spared: Option<Triples>,
@@ -73,8 +81,11 @@ impl<'a> Deletion<'a> {
     /// be those of that closure.
     pub fn begin(from: u64, lost_triples: u64, worker: &mut Context<'_, 'a>) -> Self {
         let quads = worker.store.stored().flat_map(|it| &it.segments).map(|it| it.quads.len_at_most()).sum();
-        let input = InputSize { quads: worker.exchange.complete(Sum(quads)), lost_triples };
+        let (quads, lacks_room) =
+            worker.exchange.complete((Sum(quads), Allowance::vote_on_room(worker.store)));
+        let input = InputSize { quads, lost_triples };
         *worker.allowance = Allowance::new(input, worker.store, &worker.replicated.cardinalities);
+        worker.allowance.lift_if(lacks_room);
         worker.store.keep_apart(from);
         worker.store.deleting_from = Some(from);
         let with_births = Broadcast::with_births(worker.store.execution);
@@ -85,6 +96,8 @@ impl<'a> Deletion<'a> {
             forecast: Forecast::new(1, worker.store.execution),
             early: None,
             support: Support::new(worker.store.execution),
+            hierarchies: Hierarchies::default(),
+            leaps: Leaps::default(),
             spared: None,
             predicates: Tallies::default(),
             are_few_lost: worker.allowance.clone().spend_on_retiring(lost_triples),
@@ -142,6 +155,7 @@ impl<'a> Deletion<'a> {
         worker.allowance.spend_on_round();
         self.predicates.extend(retired.counts.within(Span::ALL).map(|(it, count)| (it, count.all())));
         self.forecast.note(&retired.counts);
+        self.hierarchies.begin_round(&retired.counts, worker);
         let mut tasks = self.overdeleting.tasks(&worker.replicated.cardinalities, &retired.counts);
         tasks.retain(|task| !self.early.as_ref().is_some_and(|early| task.is_among(&early.plans)));
         let mut derived =
@@ -150,6 +164,7 @@ impl<'a> Deletion<'a> {
             let plans = worker.plan_tasks(tasks, Some(&mut self.before));
             derived.append(worker.join(&plans, retired, Some(&self.before))?);
         }
+        derived.append(self.leaps.suspects(retired, &mut self.before, worker));
         let work = worker.statistics.work;
         let retirements = self.threatened.extend(retired, &self.before.store, worker);
         worker.allowance.spend(worker.statistics.work - work);
@@ -175,19 +190,29 @@ impl<'a> Deletion<'a> {
         let mut retirements = retirements.unwrap_or_else(|| Retirements::none(worker.store));
         let mut gone = self.retired(worker);
         gone.extend([retirements.all.share()]);
-        let Suspects { asserted, derived, hopeless } =
+        let Suspects { asserted, derived, hopeless: mut doubtful } =
             Suspects::among(derived, (&self.before.store, &gone), worker);
-        retirements.add([hopeless]);
         let any_asserted = worker.exchange.send_ahead(|_| Any(asserted.own_len() > 0));
+        let mut unsupported = Triples::none(worker.store);
         if let Some(Reasons { older, younger, none }) = self.support.divide(derived, is_thorough, worker)? {
             self.spare(older, worker);
-            self.unsupported.extend([none.share()]);
-            retirements.all.extend([none]);
-            retirements.add([younger]);
+            doubtful.extend([younger]);
+            unsupported = none;
         }
         if worker.exchange.collect(any_asserted) {
             self.spare(asserted, worker);
         }
+        let mut going = doubtful.share();
+        going.extend([unsupported.share()]);
+        if let Some(staying) = self.hierarchies.spare(&going, &self.before.store, worker) {
+            for going in [&mut doubtful, &mut unsupported] {
+                take_out(going, &staying, worker.store);
+            }
+            self.spare(staying, worker);
+        }
+        self.unsupported.extend([unsupported.share()]);
+        retirements.all.extend([unsupported]);
+        retirements.add([doubtful]);
         Ok(Some(retirements))
     }
 

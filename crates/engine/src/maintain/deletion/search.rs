@@ -2,7 +2,8 @@
 //!
 //! Most suspects have many reasons, and one is enough. But reasons in other partitions are all tried at once. So among many
 //! suspects, a first join tries only a few reasons for each. That settles those with an older one among these, and those that have
-//! no others. The rest are *undecided*, and take a second join, which tries all.
+//! no others. The rest are *undecided*, and take a second join, which tries all. A few suspects go that way only if one
+//! join for all their reasons has turned out to be long.
 
 use std::{mem, rc::Rc};
 
@@ -18,6 +19,8 @@ use crate::{
 
 /// Finding all reasons for a suspect takes about as long as deriving this many triples, since each reads another block.
 const SEARCH_COST: u64 = 128;
+/// A join that tries all reasons of a few suspects at once may take as long as so many empty rounds.
+const WHOLE_SEARCH_ROUNDS: u64 = 1;
 
 pub(super) struct Search {
     /// Those for which no older reason has been found.
@@ -54,7 +57,7 @@ impl Search {
         worker: &mut Context,
     ) -> bool {
         let plans = worker.plan_tasks(joins.early_tasks(&worker.replicated.cardinalities, expected), None);
-        self.try_first(plans, expected, work_max, worker).is_some()
+        self.try_first(plans, are_many(expected, worker), work_max, worker).is_some()
     }
 
     /// Runs what is left of the first join, now that the suspects are known to have these `counts`.
@@ -67,21 +70,27 @@ impl Search {
         let mut tasks = joins.tasks(&worker.replicated.cardinalities, counts);
         tasks.retain(|task| !task.is_among(&self.plans));
         let plans = worker.plan_tasks(tasks, None);
-        self.try_first(plans, counts, u64::MAX, worker).ok_or(Error::NeedsRebuild)
+        // Even one suspect may have millions of reasons.
+        let limit = worker.allowance.for_a_try(WHOLE_SEARCH_ROUNDS);
+        let can_be_quick = || plans.iter().any(|plan| plan.with_first_matches().is_some());
+        if !are_many(counts, worker)
+            && can_be_quick()
+            && self.try_first(plans.clone(), false, limit, worker).is_some()
+        {
+            return Ok(());
+        }
+        self.try_first(plans, true, u64::MAX, worker).ok_or(Error::NeedsRebuild)
     }
 
     fn try_first(
         &mut self,
         plans: Vec<Rc<Plan>>,
-        counts: &Cardinalities,
+        is_quick: bool,
         work_max: u64,
         worker: &mut Context,
     ) -> Option<()> {
-        let execution = worker.store.execution;
-        let are_many = counts.total.all() * SEARCH_COST
-            > execution.tuning.round_cost_triples * execution.owning_workers() as u64;
         let quick = |plan: &Rc<Plan>| {
-            let quick = are_many.then(|| plan.with_first_matches()).flatten();
+            let quick = is_quick.then(|| plan.with_first_matches()).flatten();
             self.was_quick |= quick.is_some();
             quick.map_or_else(|| plan.clone(), Rc::new)
         };
@@ -126,6 +135,12 @@ impl Search {
         let younger = take_out(&mut self.suspects, &self.with_younger, store);
         Reasons { older: self.older, younger, none: self.suspects }
     }
+}
+
+/// Whether suspects with these `counts` are so many that a quick first join is worth its exchanges.
+fn are_many(counts: &Cardinalities, worker: &Context) -> bool {
+    let execution = worker.store.execution;
+    counts.total.all() * SEARCH_COST > execution.tuning.round_cost_triples * execution.owning_workers() as u64
 }
 
 /// Takes out the `suspects` that are among those `found`. All keep their births.

@@ -38,7 +38,7 @@ pub(super) struct Suspects {
     pub asserted: Triples,
     /// Those that stay if they have an older reason, with their births.
     pub derived: Triples,
-    /// Those that are retired in any case.
+    /// Those that no age can spare.
     pub hopeless: Triples,
 }
 
@@ -64,8 +64,8 @@ impl Suspects {
                     () if flags.has(Flags::ASSERTED) => to_asserted.push(entry),
                     // A chain relies on there being a direct triple beneath each that it has passed along.
                     () if !flags.has(DIRECT) => to_hopeless.push(entry),
-                    // Paths that were doubled may be older than their parts.
-                    () if program.is_transitive(predicate) => to_hopeless.push(entry),
+                    // Paths that were doubled may be older than their parts, and so may what rests on a firm pair.
+                    () if program.may_be_transitive(predicate) => to_hopeless.push(entry),
                     () => to_derived.push_born(entry, birth.expect("a derived triple has a birth")),
                 }
             }

@@ -10,7 +10,7 @@
 //!    and the retired facts that still follow. Then join each delta, until there is none.
 //!
 //! A component that aggregates updates its [`groups`] instead. A fact is stored in this layer only while the lower one
-//! lacks it. If retiring takes more than is left of the changeset's [`Allowance`](super::Allowance), the update fails,
+//! lacks it. If retiring takes more than is left of the changeset's [`Allowance`], the update fails,
 //! and the closure is rebuilt. But that must not throw away what a run has done before this changeset, or a stream of
 //! additions could keep the run from ending. In that case the layer alone starts from nothing.
 //!
@@ -33,7 +33,7 @@ use tessera_rules::{MADE_NODE_PREFIX, RuleSet};
 use tessera_store::{Entry, Flags, Id, Order, Partition, Span, Table};
 
 use self::changes::NetChange;
-use super::deletion::unsupported;
+use super::{Allowance, deletion::unsupported};
 use crate::{
     algorithms::Tallies,
     dataflow::Any,
@@ -82,6 +82,7 @@ impl Upper {
         worker: &mut Context,
     ) -> Result<Self, Error> {
         worker.allowance.add_for_upper_layer(worker.store);
+        let lacks_room = worker.exchange.send_ahead(|_| Allowance::vote_on_room(worker.store));
         let (rules, constants) = (&worker.store.execution.rules, &worker.program.constants);
         let reads_named_nodes = worker.has_aliases()
             && UpperProgram::may_read_named_nodes(rules, constants)
@@ -106,6 +107,7 @@ impl Upper {
         }
         let since =
             progress.complete_in.map(|it| Triples::since(it + 1, worker.store).counted(worker.exchange));
+        worker.allowance.lift_if(worker.exchange.collect(lacks_room) && may_give_way);
         let mut state = State {
             complete_in: progress.complete_in,
             touched: since.iter().flat_map(|it| it.counts.within(Span::ALL)).map(|it| (it.0, 1)).collect(),

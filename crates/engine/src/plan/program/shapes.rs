@@ -31,6 +31,8 @@ pub(crate) struct Equivalence {
 pub(super) struct Shapes {
     /// For each predicate, those along which some chain carries it.
     chains: BTreeMap<Id, BTreeSet<Id>>,
+    /// Whether some chain has no table, and so may carry any predicate.
+    has_open_chain: bool,
     /// The predicates that are symmetric and transitive, each with the rule that makes it transitive.
     symmetric_and_transitive: BTreeMap<Id, usize>,
     /// Those of them that have all their pairs, and so need no joins.
@@ -79,10 +81,11 @@ impl Program {
             }
         }
         // A chain without its table may carry any predicate. So no other chain can be sure that it is the only one.
-        if self
+        let has_open_chain = self
             .shaped()
-            .any(|it| it.schema_use != SchemaUse::Table && matches!(it.written.shape, Shape::Chain { .. }))
-        {
+            .any(|it| it.schema_use != SchemaUse::Table && matches!(it.written.shape, Shape::Chain { .. }));
+        self.shapes.has_open_chain = has_open_chain;
+        if has_open_chain {
             chains.clear();
         }
         transitive.retain(|predicate, _| symmetric.contains(predicate) && predicate.is_resource());
@@ -156,6 +159,11 @@ impl Program {
     /// Whether a chain carries `predicate` along itself.
     pub fn is_transitive(&self, predicate: Id) -> bool {
         self.shapes.chains.get(&predicate).is_some_and(|along| along.contains(&predicate))
+    }
+
+    /// The same, or whether a chain without its table might.
+    pub fn may_be_transitive(&self, predicate: Id) -> bool {
+        self.is_transitive(predicate) || (self.shapes.has_open_chain && predicate.is_resource())
     }
 
     /// The symmetric and transitive predicates that have all their pairs.

@@ -1,0 +1,82 @@
+//! Releases of an ontology. Each must cost what really changes.
+
+use std::sync::Mutex;
+
+use tessera_conformance::turtle;
+use tessera_engine::{Error, Statistics, StoredClosure, Tuning};
+use tessera_rdf::{Action, ChunkBuilder};
+use tessera_rules::RuleSet;
+
+use super::{extend, fingerprint, owl_horst};
+
+const THINGS: u64 = 4000;
+
+/// Takes the `lost` statements from a closure that also has the `staying` ones, and adds the `gained` ones. Returns each round's account.
+fn release(tuning: Tuning, staying: &str, [lost, gained]: [&str; 2]) -> Result<Vec<Statistics>, Error> {
+    let (rules, mut patch) = (RuleSet::parse(&owl_horst()).unwrap(), ChunkBuilder::default());
+    let build =
+        |more| extend(&rules, StoredClosure::empty(4), vec![turtle(staying), turtle(more)]).0.unwrap();
+    for (action, text) in [(Action::Delete, lost), (Action::Add, gained)] {
+        turtle(text).iter().for_each(|triple| patch.push(action, None, triple));
+    }
+    let (patch, mut rounds) = (Mutex::new(Some(patch.finish())), Vec::new());
+    let report = |_, workers: &[Statistics], _: &StoredClosure| {
+        let round = rounds.push_mut(Statistics::default());
+        workers.iter().for_each(|it| round.add(it));
+    };
+    let closure = build(lost).extend(&rules, 2, tuning, || Ok(patch.lock().unwrap().take()), report)?;
+    assert_eq!(fingerprint(closure), fingerprint(build(gained)));
+    Ok(rounds)
+}
+
+fn retired(staying: &str, change: [&str; 2]) -> u64 {
+    release(Tuning::default(), staying, change).unwrap().iter().map(|it| it.retired).sum()
+}
+
+/// A line of classes from `:C{from}` up to `:C{to}`.
+fn line(from: u64, to: u64) -> String {
+    String::from_iter((from..to).map(|it| format!(":C{it} rdfs:subClassOf :C{} . ", it + 1)))
+}
+
+fn things(statement: &str) -> String {
+    String::from_iter((0..THINGS).map(|it| format!(":t{it} {statement} . ")))
+}
+
+#[test]
+fn a_class_that_moves_takes_only_the_superclasses_that_it_loses() {
+    let lost = ":C1 rdfs:subClassOf :C2 .";
+    for members in ["a :C0", "a :C1", ":p 1"] {
+        let staying = format!("{} {} {} :p rdfs:domain :C1 .", line(0, 1), line(2, 40), things(members));
+        for (gained, lost_classes) in [
+            (":C1 rdfs:subClassOf :C4 .", 2),
+            (":C1 rdfs:subClassOf :New . :New rdfs:subClassOf :Newer . :Newer rdfs:subClassOf :C3 .", 1),
+        ] {
+            assert_eq!(retired(&staying, [lost, gained]), lost_classes * (THINGS + 2), "{members}: {gained}");
+        }
+        let between = ":C1 rdfs:subClassOf :New . :New rdfs:subClassOf :C2 .";
+        assert_eq!(retired(&staying, [lost, between]), 1, "{members}");
+    }
+}
+
+/// `:C1` loses all its superclasses, but its members have them by another parent of `:C0`, or by another class.
+#[test]
+fn what_comes_down_another_way_stays() {
+    for (other, lost_by_c0) in [(":C0 rdfs:subClassOf :C3 .".to_owned(), 1), (things("a :C3"), 39)] {
+        let staying = format!("{} {} {} {other}", line(0, 1), line(2, 40), things("a :C0"));
+        assert_eq!(retired(&staying, [":C1 rdfs:subClassOf :C2 .", ""]), 39 + lost_by_c0 + THINGS);
+    }
+}
+
+#[test]
+fn a_deep_hierarchy_loses_a_superclass_in_few_rounds() {
+    let staying = format!("{} {}", line(0, 100), things("a :C0"));
+    let rounds = release(Tuning::default(), &staying, [":C100 rdfs:subClassOf :Top .", ""]).unwrap();
+    assert!(rounds.len() < 8, "{} rounds", rounds.len());
+}
+
+#[test]
+fn a_deletion_does_not_give_way_to_a_rebuild_that_would_not_fit() {
+    let (staying, change) = (line(1, 300) + &things("a :C0"), [":C0 rdfs:subClassOf :C1 .", ""]);
+    assert!(matches!(release(Tuning::default(), &staying, change), Err(Error::NeedsRebuild)));
+    release(Tuning { lacks_room_for_rebuild: true, ..Tuning::default() }, &staying, change).unwrap();
+}
