@@ -21,6 +21,7 @@ FAILPOINTS = os.environ.get(
     "FAILPOINTS",
     """upload-after-chunk upload-before-save upload-after-save group-before-save group-after-save
     checkpoint-before-commit checkpoint-after-commit before-publication after-publication release-while-reading release-after-picking
+    release-before-picking release-while-helping
     release-after-file fold-before-commit draft-before-publication draft-after-publication withdrawal-before-save purge-before-rewrite
     purge-before-publication purge-after-chunk purge-while-erasing archive-before-manifest merge-before-copies file-before-sync
     fold-after-chunk fold-after-commit fold-before-collecting purge-after-cleaning purge-after-segment update-after-step update-evaluated

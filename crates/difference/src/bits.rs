@@ -1,6 +1,6 @@
 //! A set of small numbers.
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Bits(pub Vec<u64>);
 
 impl Bits {
@@ -28,6 +28,10 @@ impl Bits {
         is_new
     }
 
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
     pub fn ranks(&self) -> Ranks<'_> {
         let counts =
             self.0.iter().scan(0, |sum, word| Some(std::mem::replace(sum, *sum + word.count_ones())));
@@ -47,9 +51,14 @@ impl Bits {
     }
 
     fn of_words(words: &[u64]) -> impl Iterator<Item = usize> {
-        words.iter().enumerate().flat_map(|(at, &word)| {
-            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
-            rests.take_while(|rest| *rest != 0).map(move |rest| 64 * at + rest.trailing_zeros() as usize)
+        let (mut rest, mut end) = (0_u64, 0);
+        std::iter::from_fn(move || {
+            while rest == 0 {
+                (rest, end) = (*words.get(end)?, end + 1);
+            }
+            let at = 64 * (end - 1) + rest.trailing_zeros() as usize;
+            rest &= rest - 1;
+            Some(at)
         })
     }
 }

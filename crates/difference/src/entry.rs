@@ -14,7 +14,9 @@ const DELETES: u64 = IS_OLD << 1;
 pub(crate) const SPARE_SHIFT: u32 = PLACE_BITS + 2;
 const SUM_BITS: u32 = 72;
 /// Those of a key that count in the first round. Two subjects with the same are only summed together.
-const SHORT_KEY: u64 = u64::MAX << 26 | 1;
+const SHORT_KEY: u64 = u64::MAX << KEY_SHIFT | 1;
+const KEY_SHIFT: u32 = 26;
+const SUM_MASK: u128 = (1 << SUM_BITS) - 1;
 
 /// Which release a chunk is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,11 +55,26 @@ impl HashedRecord for Entry {
     }
 }
 
+/// A subject's entry as a part keeps it: the sum, and then the key.
+pub(crate) type KeptSum = [u8; 14];
+
+/// Given the hash of a `subject`, and the `sum` of its rows.
+#[inline]
+pub(crate) fn kept_sum(subject: u128, sum: u128) -> KeptSum {
+    let all = sum & SUM_MASK | u128::from(subject as u64 >> KEY_SHIFT) << SUM_BITS;
+    *all.to_le_bytes().first_chunk().expect("it has 16")
+}
+
 impl Entry {
+    /// It is [short](Self::shortened).
     #[inline]
-    pub(crate) fn of_subject(subject: u128, sum: u128, place: u64) -> Self {
+    pub(crate) fn of_subject(kept: KeptSum, negates: bool, place: u64) -> Self {
+        let mut bytes = [0; 16];
+        bytes[..kept.len()].copy_from_slice(&kept);
+        let all = u128::from_le_bytes(bytes);
+        let sum = if negates { all.wrapping_neg() } else { all } & SUM_MASK;
         Self {
-            key: subject as u64 & !1,
+            key: ((all >> SUM_BITS) as u64) << KEY_SHIFT,
             value: sum as u64,
             tail: ((sum >> 64) as u64) << SPARE_SHIFT | place,
         }
@@ -82,7 +99,7 @@ impl Entry {
         }
     }
 
-    /// With only the bits that the first round needs, once its node has been chosen.
+    /// With only the bits that the first round needs.
     #[inline]
     pub(crate) fn shortened(self) -> Self {
         Self {
@@ -126,7 +143,9 @@ impl Entry {
     /// Which of so many nodes pairs it.
     #[inline]
     pub(crate) fn node(self, nodes: u32) -> u32 {
-        ((u64::from(self.key as u32) * u64::from(nodes)) >> 32) as u32
+        // A node's entries must have even leading bits.
+        let mixed = (self.key >> KEY_SHIFT).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        ((mixed * u64::from(nodes)) >> 32) as u32
     }
 
     /// What the node that picks its rows can work out again. A structure is not hashed a second time.

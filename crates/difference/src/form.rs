@@ -93,7 +93,8 @@ impl<'a> Form<'a> {
         };
         let (lines, ordered): (Vec<_>, _) =
             BTreeMap::from_iter(quads(structure).map(|it| (line(it), it))).into_iter().unzip();
-        let shape = shapes(&hasher, &mut rows, &vec![0; own.len()])[0].1;
+        let shape =
+            bytemuck::cast(shapes(&hasher, &mut rows, &vec![0; own.len()], own.iter().map(|_| 0))[0].hash);
         let mut labels = own;
         labels.sort_by_key(|it| ranks[it]);
         Ok(Self {

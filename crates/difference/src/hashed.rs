@@ -6,10 +6,11 @@ use std::io;
 use tessera_rdf::{Action, Chunk};
 
 use crate::bits::Bits;
+use crate::entry::{KeptSum, kept_sum};
 use crate::hash::{Hasher, Secret, TermHashes};
 use crate::select::{Opened, lacking, terms_max};
 use crate::shapes::{NO_NODE, Row, Shape};
-use crate::{Age, Entry, Labels, spool};
+use crate::{Age, spool};
 
 /// A chunk of a release, as a [`Part`](crate::Part) takes it.
 #[derive(Default)]
@@ -19,8 +20,9 @@ pub struct Hashed {
     pub(crate) text: Vec<u8>,
     pub(crate) term_count: usize,
     pub(crate) row_count: usize,
-    /// For the rows without blank nodes. An entry's place is its subject's position.
-    pub(crate) subjects: Vec<Entry>,
+    /// The positions of the subjects of the rows without blank nodes, and the sum of each.
+    pub(crate) subjects: Bits,
+    pub(crate) sums: Vec<KeptSum>,
     /// The positions of the blank nodes.
     pub(crate) nodes: Bits,
     pub(crate) blank: BlankRows,
@@ -79,21 +81,14 @@ impl Hasher {
         self.hash_rows(chunk, terms.finish(), Bits::of_flags(&nodes), age)
     }
 
-    pub(crate) fn hash_stored(&self, chunk: &Opened, age: Age, held: &Labels) -> io::Result<Hashed> {
-        let (mut terms, mut nodes, mut to_hold) =
-            (TermHashes::new(self, terms_max(&chunk.terms)), Vec::new(), Vec::new());
-        let holds_any = held.count() > 0;
+    pub(crate) fn hash_stored(&self, chunk: &Opened, age: Age) -> io::Result<Hashed> {
+        let (mut terms, mut nodes) = (TermHashes::new(self, terms_max(&chunk.terms)), Vec::new());
         let is_read = chunk.terms.for_each_onwards(|text, bytes| {
             terms.push(text, bytes);
-            if holds_any && is_blank(text) && held.has(&text[..bytes]) {
-                to_hold.push(nodes.len() as u32);
-            }
             nodes.push(is_blank(text));
         });
         is_read.ok_or_else(lacking)?;
-        let mut hashed = self.hash_rows(&chunk.rows, terms.finish(), Bits::of_flags(&nodes), age)?;
-        hashed.hold(&to_hold);
-        Ok(hashed)
+        self.hash_rows(&chunk.rows, terms.finish(), Bits::of_flags(&nodes), age)
     }
 
     /// What a row adds to the sum of its subject, which is 0 if both sides have the same rows.
@@ -156,12 +151,11 @@ impl Hasher {
                 }
             });
         }
-        let mut subjects = Vec::with_capacity(is_subject.iter().filter(|it| **it).count());
-        Bits::of_flags(&is_subject)
-            .iter()
-            .for_each(|at| subjects.push(Entry::of_subject(terms[at], sums[at], at as u64)));
+        let (subjects, mut kept) = (Bits::of_flags(&is_subject), Vec::new());
+        kept.reserve(subjects.count());
+        subjects.iter().for_each(|at| kept.push(kept_sum(terms[at], sums[at])));
         let blank = BlankRows { labels, batch: age.batch, ..blank };
-        Ok(Hashed { rows, text: Vec::new(), term_count, row_count, subjects, nodes, blank })
+        Ok(Hashed { rows, text: Vec::new(), term_count, row_count, subjects, sums: kept, nodes, blank })
     }
 }
 

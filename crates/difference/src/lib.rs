@@ -13,7 +13,8 @@
 //! 4. It pairs those.
 //! 5. It picks the suspects that differ. No row may be used until the [`Tally`] of all nodes has been checked.
 //!
-//! Nothing but the head's rows and the [`Memory`] of corrected structures is kept from one comparison to the next, and each has a new key. See `journal/difference.md`.
+//! A comparison needs nothing of an earlier one but the head's rows and the [`Memory`] of corrected structures. Under the same key, the head's [`Sums`] may
+//! be used again. See `journal/difference.md` and `journal/kept-sums.md`.
 
 mod bits;
 mod cycles;
@@ -23,7 +24,9 @@ mod gather;
 mod hash;
 mod hashed;
 mod memory;
+mod outbox;
 mod part;
+mod picking;
 mod range;
 mod scopes;
 mod search;
@@ -32,7 +35,9 @@ mod settling;
 mod shapes;
 mod share;
 mod spool;
+mod steps;
 mod structures;
+mod sums;
 mod tally;
 pub mod wire;
 
@@ -43,7 +48,9 @@ pub use self::hash::Hasher;
 pub use self::hashed::Hashed;
 pub use self::memory::{Memory, Settled};
 pub use self::part::{Part, SealedPart};
+pub use self::picking::{Order, Picked, Picking};
 pub use self::scopes::{parts, scopes};
 pub use self::search::{Labels, Search, Watch};
 pub use self::share::{Message, Plan, Post, Read, Share, Wanted};
+pub use self::sums::{Since, Sums};
 pub use self::tally::Tally;

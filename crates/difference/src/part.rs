@@ -3,13 +3,18 @@
 use std::io;
 use std::path::Path;
 
+use bytemuck::{Pod, Zeroable};
 use tessera_rdf::{Chunk, Terms};
 use tessera_spill::{Extent, Scratch};
 
 use crate::bits::Bits;
+use crate::entry::KeptSum;
 use crate::select::Opened;
+use crate::shapes::Shape;
 use crate::structures::{Found, Structures};
-use crate::{Entry, Hashed, Hasher, spool};
+use crate::{Hashed, Hasher, spool, steps};
+
+const LARGE_CHUNK_BYTES: u64 = 512 << 10;
 
 /// Chunks that share no blank node with any others, such as those of one file.
 pub struct Part {
@@ -22,9 +27,9 @@ pub struct SealedPart {
     pub(crate) file: Scratch,
     pub(crate) chunks: Vec<Kept>,
     /// For each chunk, the root of each of its blank nodes.
-    pub(crate) roots: Vec<Extent>,
-    /// Entries, whose places are the roots.
-    pub(crate) shapes: Vec<Extent>,
+    roots: Vec<Extent>,
+    /// Lists of shapes, each with their roots.
+    pub(crate) shapes: Vec<[Extent; 2]>,
     pub(crate) node_count: usize,
     pub(crate) oversized: u64,
     /// The roots of the structures that pair with no other.
@@ -34,9 +39,61 @@ pub struct SealedPart {
 
 pub(crate) struct Kept {
     text: Extent,
-    pub subjects: Extent,
-    pub nodes: Extent,
+    subjects: Extent,
+    sums: Extent,
+    nodes: Extent,
     pub term_count: usize,
+}
+
+/// 13 bytes of a structure's hash, and its name.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct KeptShape([u8; 17]);
+
+impl KeptShape {
+    #[inline]
+    fn of(shape: &Shape) -> Self {
+        let mut bytes = [0; 17];
+        bytes[..13].copy_from_slice(&bytemuck::bytes_of(&shape.hash)[..13]);
+        bytes[13..].copy_from_slice(&shape.name.to_le_bytes());
+        Self(bytes)
+    }
+
+    /// Its lower half is as it was. The bits of that which a short entry's key drops are repeated in the upper half.
+    #[inline]
+    pub fn hash(self) -> u128 {
+        let all = u128::from_le_bytes(*self.0.first_chunk().expect("it has 17"));
+        all & (u128::MAX >> 24) | all >> 1 << 104
+    }
+}
+
+/// The blank nodes of one chunk.
+pub(crate) struct Nodes {
+    pub positions: Bits,
+    roots: Vec<u8>,
+}
+
+impl Nodes {
+    pub fn is_empty(&self) -> bool {
+        self.roots.is_empty()
+    }
+
+    /// The position and the root of each.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (usize, u32)> {
+        self.positions.iter().zip(steps::read(&self.roots))
+    }
+}
+
+/// Some structures of a part.
+pub(crate) struct Shapes(Vec<KeptShape>, Vec<u8>);
+
+impl Shapes {
+    /// Each with its root.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (KeptShape, u32)> {
+        self.0.iter().copied().zip(steps::read(&self.1))
+    }
 }
 
 impl Part {
@@ -51,10 +108,11 @@ impl Part {
     /// Adds a chunk. Their order does not matter.
     pub fn push(&mut self, hashed: &Hashed) -> io::Result<()> {
         let SealedPart { file, chunks, rows, .. } = &mut self.sealed;
-        let (text, subjects) = (file.append(&hashed.text)?, file.append(&hashed.subjects)?);
+        let (text, subjects) = (file.append(&hashed.text)?, file.append(&hashed.subjects.0)?);
         chunks.push(Kept {
             text,
             subjects,
+            sums: file.append(&hashed.sums)?,
             nodes: file.append(&hashed.nodes.0)?,
             term_count: hashed.term_count,
         });
@@ -64,13 +122,12 @@ impl Part {
 
     /// Finds its structures, with the `hasher` of its chunks.
     pub fn seal(self, hasher: &Hasher) -> io::Result<SealedPart> {
-        self.seal_side(hasher, false, SealedPart::open)
+        self.seal_with(hasher, SealedPart::open)
     }
 
-    pub(crate) fn seal_side(
+    pub(crate) fn seal_with(
         self,
         hasher: &Hasher,
-        is_old: bool,
         open: impl Fn(&SealedPart, usize) -> io::Result<Opened>,
     ) -> io::Result<SealedPart> {
         let Self { mut sealed, mut structures } = self;
@@ -79,15 +136,17 @@ impl Part {
         sealed.node_count = structures.node_count();
         let SealedPart { file, roots: all_roots, shapes: all_shapes, held, .. } = &mut sealed;
         sealed.oversized = structures.find(hasher, |found| match found {
-            Found::Roots(roots) => file.append(roots).map(|it| all_roots.push(it)),
+            Found::Roots(roots) => {
+                file.append(&steps::write(roots.iter().copied())).map(|it| all_roots.push(it))
+            }
             Found::Held(roots) => {
                 *held = roots;
                 Ok(())
             }
             Found::Shapes(shapes) => {
-                let entries =
-                    shapes.iter().map(|&(root, shape)| Entry::of_structure(shape, is_old, root.into()));
-                file.append(&Vec::from_iter(entries)).map(|it| all_shapes.push(it))
+                let kept = file.append(&Vec::from_iter(shapes.iter().map(KeptShape::of)))?;
+                file.append(&steps::write(shapes.iter().map(|it| it.root)))
+                    .map(|it| all_shapes.push([kept, it]))
             }
         })?;
         Ok(sealed)
@@ -109,9 +168,8 @@ impl SealedPart {
     pub fn nodes_joined_with(&self, wanted: impl Fn(&[u8]) -> bool, nodes_max: usize) -> io::Result<Terms> {
         let for_each_node = |take: &mut dyn FnMut(&[u8], usize) -> bool| {
             for (number, chunk) in self.chunks().enumerate() {
-                let (chunk, nodes) = (chunk?, Bits(self.read(self.chunks[number].nodes)?));
-                let mut all = nodes.iter().zip(self.read::<u32>(self.roots[number])?);
-                if !all.all(|(position, root)| take(chunk.terms.get(position), root as usize)) {
+                let (chunk, nodes) = (chunk?, self.nodes(number)?);
+                if !nodes.iter().all(|(position, root)| take(chunk.terms.get(position), root as usize)) {
                     return Ok(false);
                 }
             }
@@ -128,11 +186,58 @@ impl SealedPart {
         Ok(if is_whole { joined } else { Terms::default() })
     }
 
+    /// Whether its chunks are about as few as gathering them anew would make them.
+    pub fn has_large_chunks(&self) -> bool {
+        self.chunks.len() as u64 <= 1 + self.file.bytes() / LARGE_CHUNK_BYTES
+    }
+
+    /// A copy in `folder`, which may also be without its entries.
+    pub(crate) fn without_text(&self, folder: &Path, has_entries: bool) -> io::Result<Self> {
+        let mut file = Scratch::new(folder);
+        let mut copy = |extent: Extent, is_wanted: bool| match is_wanted {
+            true => file.append(&self.read::<u8>(extent)?),
+            false => file.append::<u8>(&[]),
+        };
+        let (mut chunks, mut roots, mut shapes) = (Vec::new(), Vec::new(), Vec::new());
+        for (it, of_nodes) in self.chunks.iter().zip(&self.roots) {
+            let (text, subjects, sums) =
+                (copy(it.text, false)?, copy(it.subjects, has_entries)?, copy(it.sums, has_entries)?);
+            chunks.push(Kept { text, subjects, sums, nodes: copy(it.nodes, true)?, ..*it });
+            roots.push(copy(*of_nodes, true)?);
+        }
+        for [kept, of_shapes] in self.shapes.iter().filter(|_| has_entries) {
+            shapes.push([copy(*kept, true)?, copy(*of_shapes, true)?]);
+        }
+        Ok(Self { file, chunks, roots, shapes, held: Bits::default(), ..*self })
+    }
+
+    /// Reads all but the text.
+    pub(crate) fn check(&self) -> io::Result<()> {
+        let of_chunks = self.chunks.iter().flat_map(|it| [it.subjects, it.sums, it.nodes]);
+        let mut all = of_chunks.chain(self.roots.iter().chain(self.shapes.as_flattened()).copied());
+        all.try_for_each(|it| self.read::<u8>(it).map(drop))
+    }
+
+    pub(crate) fn nodes(&self, chunk: usize) -> io::Result<Nodes> {
+        Ok(Nodes {
+            positions: Bits(self.read(self.chunks[chunk].nodes)?),
+            roots: self.read(self.roots[chunk])?,
+        })
+    }
+
+    pub(crate) fn subjects(&self, chunk: usize) -> io::Result<(Bits, Vec<KeptSum>)> {
+        Ok((Bits(self.read(self.chunks[chunk].subjects)?), self.read(self.chunks[chunk].sums)?))
+    }
+
+    pub(crate) fn shapes(&self, list: usize) -> io::Result<Shapes> {
+        Ok(Shapes(self.read(self.shapes[list][0])?, self.read(self.shapes[list][1])?))
+    }
+
     pub(crate) fn open(&self, chunk: usize) -> io::Result<Opened> {
         spool::read(&self.read(self.chunks[chunk].text)?)
     }
 
-    pub(crate) fn read<T: bytemuck::Pod>(&self, extent: Extent) -> io::Result<Vec<T>> {
+    fn read<T: bytemuck::Pod>(&self, extent: Extent) -> io::Result<Vec<T>> {
         let mut records = Vec::new();
         self.file.read_onto(extent, &mut records).map(|()| records)
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::{Action, Chunk};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::bits::Bits;
 use crate::form::{labels, lasting_hasher, unlabelled};
@@ -37,6 +37,11 @@ impl Labels {
     /// Keeps only those that the `others` have too.
     pub fn only(&mut self, others: &Self) {
         self.0.retain(|it| others.0.contains(it));
+    }
+
+    /// Is the same for the same labels.
+    pub(crate) fn hash(&self) -> u128 {
+        self.0.iter().fold(0, |sum, it| sum.wrapping_add(xxh3_128(&it.to_le_bytes())))
     }
 
     /// How many they are.
@@ -118,7 +123,7 @@ impl Search {
         Ok(found)
     }
 
-    /// Adds some `rows` that have been [picked](crate::Share::pick) from one part.
+    /// Adds some `rows` that have been [picked](crate::Picking) from one part.
     pub fn push_picked(&mut self, rows: Chunk, watch: &Watch) -> io::Result<()> {
         let Some(first) = rows.operations.first() else { return Ok(()) };
         self.action = first.action;
@@ -150,18 +155,18 @@ impl Search {
     ) -> io::Result<()> {
         let (mut part, mut counts) = (self.part.seal(&self.hasher)?, HashMap::<u64, usize>::new());
         let mut roots = std::mem::take(&mut part.held);
-        for extent in &part.shapes {
-            for entry in part.read::<Entry>(*extent)?.into_iter().filter(|it| shapes.contains_key(&it.key)) {
-                let count = counts.entry(entry.key).or_default();
+        for number in 0..part.shapes.len() {
+            for (shape, root) in part.shapes(number)?.iter() {
+                let key = Entry::of_structure(shape.hash(), false, 0).key;
+                let Some(most) = shapes.get(&key) else { continue };
+                let count = counts.entry(key).or_default();
                 *count += 1;
-                _ = *count <= shapes[&entry.key] && roots.insert(entry.place() as usize);
+                _ = *count <= *most && roots.insert(root as usize);
             }
         }
         // The positions of their nodes in a chunk, each with its root.
         let nodes_in = |number: usize| {
-            let nodes = Bits(part.read(part.chunks[number].nodes)?);
-            let all = nodes.iter().zip(part.read::<u32>(part.roots[number])?);
-            io::Result::Ok(Vec::from_iter(all.filter(|it| roots.has(it.1 as usize))))
+            part.nodes(number).map(|all| Vec::from_iter(all.iter().filter(|it| roots.has(it.1 as usize))))
         };
         let mut sizes = HashMap::<u32, usize>::new();
         for number in (0..part.chunks.len()).filter(|_| part.rows() > self.rows_max as u64) {

@@ -24,6 +24,10 @@ impl Opened {
         Ok(Self { terms, rows: Chunk { triples, operations, ..Chunk::default() } })
     }
 
+    pub fn of(rows: Chunk) -> Self {
+        Self { terms: PackedTerms::default(), rows }
+    }
+
     pub fn whole(mut self) -> io::Result<Chunk> {
         self.terms.for_each_text(|_, text| self.rows.terms.push(text)).ok_or_else(lacking)?;
         Ok(self.rows)

@@ -41,7 +41,7 @@ impl BlankRows {
         if doubtful.len() * DOUBTFUL_DIVISOR > doubtful.len() + self.rows.len() {
             doubtful.append(&mut self.rows);
         } else {
-            self.settled = shapes(hasher, &mut self.rows, &roots);
+            self.settled = shapes(hasher, &mut self.rows, &roots, self.labels.iter().map(|it| *it as u64));
         }
         (self.rows, self.roots) = (doubtful, roots);
     }

@@ -10,8 +10,27 @@ use crate::hash::{Hasher, Secret};
 
 pub(crate) const NO_NODE: u32 = u32::MAX;
 
-/// A structure's root, and its hash.
-pub(crate) type Shape = (u32, u128);
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Shape {
+    pub root: u32,
+    /// The sum of its nodes' [names](name_of), which tells it from an equal structure with other labels.
+    pub name: u32,
+    pub hash: [u64; 2],
+}
+
+impl Shape {
+    /// One that no other structure has.
+    pub fn unique(root: u32) -> Self {
+        Self { root, name: 0, hash: bytemuck::cast(fastrand::u128(..)) }
+    }
+}
+
+/// Given the hash of a node's `label`.
+#[inline]
+pub(crate) fn name_of(label: u64) -> u32 {
+    (label >> 32) as u32
+}
 
 /// A row with a blank node.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
@@ -49,6 +68,7 @@ impl Row {
 #[derive(Clone, Copy, Default)]
 struct Node {
     sum: u128,
+    name: u32,
     links: u32,
     /// The positions of those links, combined by exclusive or. So a leaf knows its link.
     positions: u32,
@@ -56,10 +76,15 @@ struct Node {
     is_left: bool,
 }
 
-/// Of the whole structures that the `rows` make up, given the root of each node.
-pub(crate) fn shapes(hasher: &Hasher, rows: &mut Vec<Row>, roots: &[u32]) -> Vec<Shape> {
+/// Of the whole structures that the `rows` make up, given the root of each node and the hash of its label.
+pub(crate) fn shapes(
+    hasher: &Hasher,
+    rows: &mut Vec<Row>,
+    roots: &[u32],
+    labels: impl Iterator<Item = u64>,
+) -> Vec<Shape> {
     drop_repeats(rows, roots.len());
-    let mut nodes = vec![Node::default(); roots.len()];
+    let mut nodes = Vec::from_iter(labels.map(|it| Node { name: name_of(it), ..Node::default() }));
     for (position, row) in (0..).zip(&*rows) {
         if row.is_link() {
             for end in row.ends {
@@ -75,19 +100,26 @@ pub(crate) fn shapes(hasher: &Hasher, rows: &mut Vec<Row>, roots: &[u32]) -> Vec
     fold_leaves(hasher, rows, &mut nodes);
 
     let centres = nodes.iter().zip(roots).filter(|(node, _)| node.is_left && node.links == 0);
-    let (mut found, mut sums): (Vec<_>, Vec<_>) = centres.map(|(node, root)| (*root, node.sum)).unzip();
+    let (mut found, mut sums): (Vec<_>, Vec<_>) =
+        centres.map(|(node, root)| ((*root, node.name), node.sum)).unzip();
     if nodes.iter().any(|node| node.links > 0) {
         rows.retain(|row| row.is_link() && row.ends.iter().all(|&end| nodes[end as usize].is_left));
         let root = |row: &Row| roots[row.first_node()];
         rows.sort_unstable_by_key(root);
         for links in rows.chunk_by(|one, other| root(one) == root(other)) {
-            found.push(root(&links[0]));
+            let names =
+                links.iter().flat_map(|it| it.ends).map(|it| std::mem::take(&mut nodes[it as usize].name));
+            found.push((root(&links[0]), names.fold(0, u32::wrapping_add)));
             sums.push(cycles::sum(hasher, links, |node| nodes[node as usize].sum));
         }
     }
     sums.iter_mut().for_each(|sum| *sum = sum.wrapping_add(hasher.secret(Secret::Shape)));
     hasher.scramble(&mut sums);
-    found.into_iter().zip(sums).collect()
+    found
+        .into_iter()
+        .zip(sums)
+        .map(|((root, name), sum)| Shape { root, name, hash: bytemuck::cast(sum) })
+        .collect()
 }
 
 /// Sorts only the rows of the nodes at which a small filter has seen a row twice.
@@ -123,8 +155,9 @@ fn fold_leaves(hasher: &Hasher, rows: &[Row], nodes: &mut [Node]) {
         }
         hasher.scramble(&mut hashes);
         for ((leaf, neighbour, position), hash) in folds.drain(..).zip(hashes.drain(..)) {
-            nodes[leaf as usize] = Node::default();
+            let name = std::mem::take(&mut nodes[leaf as usize]).name;
             let node = &mut nodes[neighbour as usize];
+            node.name = node.name.wrapping_add(name);
             (node.sum, node.links, node.positions) =
                 (node.sum.wrapping_add(hash), node.links - 1, node.positions ^ position);
             if node.links == 1 {

@@ -7,26 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Action, Chunk, PackedChunk};
+use tessera_rdf::{Action, Chunk};
 use tessera_spill::{Extent, Scratch};
 
 use crate::bits::Bits;
 use crate::entry::PLACE_BITS;
+use crate::outbox::Outbox;
 use crate::range::Range;
-use crate::select::Opened;
-use crate::shapes::NO_NODE;
 use crate::tally::sum_of;
-use crate::{Age, Entry, Hasher, Labels, Part, SealedPart, Tally, spool};
-
-/// One thread gathers this part of the memory for all nodes together, before it sends.
-const UNSENT_DIVISOR: usize = 16;
-const MESSAGE_ENTRIES: std::ops::RangeInclusive<usize> = 2048..=16384;
-
-/// What a term means for the rows that have it. The first two are said of a subject, and count only in a row without blank nodes.
-const SUSPECT_IF_PLAIN: u8 = 1;
-const PICKED_IF_PLAIN: u8 = 2;
-const BLANK: u8 = 4;
-const PICKED: u8 = 8;
+use crate::{Age, Entry, Hasher, SealedPart, Since, Sums, Tally, spool};
 
 /// What all who take part in one comparison agree on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -64,78 +53,35 @@ impl<F: Fn(u32, Message, &[Entry]) -> io::Result<()>> Post for F {}
 
 /// A part whose entries have been sent.
 pub struct Read {
-    part: Arc<SealedPart>,
+    pub(crate) part: Arc<SealedPart>,
     /// For each chunk, the place of its first term.
-    chunks: Vec<(u64, Age)>,
-    first_root: u64,
+    pub(crate) chunks: Vec<(u64, Age)>,
+    pub(crate) first_root: u64,
+    /// The roots of the structures that have no entry, where [all others](Wanted::Whole) may be picked.
+    pub(crate) gone: Bits,
 }
 
 /// All that one node has of a comparison.
 pub struct Share {
-    plan: Plan,
+    pub(crate) plan: Plan,
     number: u32,
-    hasher: Hasher,
-    folder: PathBuf,
-    memory_bytes: usize,
+    pub(crate) hasher: Hasher,
+    pub(crate) folder: PathBuf,
+    pub(crate) memory_bytes: usize,
     places_taken: AtomicU64,
     range: Mutex<Range>,
     /// Those of its places that differ.
-    marks: RwLock<Bits>,
+    pub(crate) marks: RwLock<Bits>,
     suspects: RwLock<(Scratch, Vec<Suspects>)>,
-    tally: Mutex<Tally>,
+    pub(crate) tally: Mutex<Tally>,
 }
 
 /// A chunk of them, with the place of its first row.
 type Suspects = (Extent, u64, Age);
 
-/// Entries on their way, by node.
-struct Outbox<'a, P> {
-    share: &'a Share,
-    post: &'a P,
-    message: Message,
-    unsent: Vec<Vec<Entry>>,
-    unsent_max: usize,
-    tally: Tally,
-}
-
-impl<P: Post> Outbox<'_, P> {
-    #[inline]
-    fn push(&mut self, node: u32, entry: Entry) -> io::Result<()> {
-        let unsent = &mut self.unsent[node as usize];
-        unsent.push(entry);
-        if unsent.len() >= self.unsent_max { self.send(node) } else { Ok(()) }
-    }
-
-    /// For `entries` of the first round, whose places count from the `first`.
-    fn ask(&mut self, entries: &[Entry], first: u64) -> io::Result<()> {
-        let Plan { nodes, wanted, .. } = self.share.plan;
-        let mut needed = entries.iter().filter(|it| wanted == Wanted::Difference || it.is_structure());
-        needed.try_for_each(|entry| self.push(entry.node(nodes), entry.shortened().moved_by(first)))
-    }
-
-    fn send(&mut self, node: u32) -> io::Result<()> {
-        let entries = &mut self.unsent[node as usize];
-        if self.message == Message::Question {
-            self.tally.unsorted = self.tally.unsorted.wrapping_add(sum_of(node, entries));
-        }
-        self.tally.entries += entries.len() as u64;
-        (self.post)(node, self.message, entries).map(|()| entries.clear())
-    }
-
-    fn finish(mut self) -> io::Result<()> {
-        for node in 0..self.share.plan.nodes {
-            if !self.unsent[node as usize].is_empty() {
-                self.send(node)?;
-            }
-        }
-        self.share.tally.lock().merge(self.tally);
-        Ok(())
-    }
-}
-
 impl Share {
     /// That of the node with this `number`, from 0. It pairs in half of `memory_bytes`, and spills to `folder`.
-    /// A part of the head has the same memory as a [`Part`].
+    /// A part of the head has the same memory as a [`Part`](crate::Part).
     pub fn new(plan: Plan, number: u32, folder: &Path, memory_bytes: usize) -> Self {
         assert!(number < plan.nodes, "a node of the plan");
         Self {
@@ -156,7 +102,7 @@ impl Share {
         (1 << PLACE_BITS) / u64::from(self.plan.nodes)
     }
 
-    fn first_place(&self) -> u64 {
+    pub(crate) fn first_place(&self) -> u64 {
         u64::from(self.number) * self.places_for_each_node()
     }
 
@@ -167,14 +113,6 @@ impl Share {
             return Err(io::Error::other("one node has too large a share of the two releases"));
         }
         Ok(self.first_place() + taken)
-    }
-
-    fn outbox<'a, P>(&'a self, message: Message, post: &'a P) -> Outbox<'a, P> {
-        let nodes = self.plan.nodes as usize;
-        let fitting = self.memory_bytes / UNSENT_DIVISOR / size_of::<Entry>() / nodes;
-        let (unsent, unsent_max) =
-            (vec![Vec::new(); nodes], fitting.clamp(*MESSAGE_ENTRIES.start(), *MESSAGE_ENTRIES.end()));
-        Outbox { share: self, post, message, unsent, unsent_max, tally: Tally::default() }
     }
 
     /// Takes what a node has [posted](Post).
@@ -196,51 +134,51 @@ impl Share {
 
     /// Step 1, for a part of the release.
     pub fn read_new(&self, part: Arc<SealedPart>, post: &impl Post) -> io::Result<Read> {
-        let (mut outbox, mut chunks) = (self.outbox(Message::Question, post), Vec::new());
-        for kept in &part.chunks {
-            let first = self.take_places(kept.term_count)?;
-            outbox.ask(&part.read(kept.subjects)?, first)?;
-            chunks.push((first, Age::NEW));
-        }
-        outbox.tally.rows[0] = part.rows();
-        self.send_shapes(part, chunks, outbox)
+        let ages = vec![Age::NEW; part.chunks.len()];
+        let (chunks, first_root) = self.send((&part, &ages), None, post)?;
+        Ok(Read { part, chunks, first_root, gone: Bits::default() })
     }
 
-    /// Step 1, for the chunks of a [part](crate::parts) of the head. What they clear is ignored.
-    /// A structure with one of the `held` labels goes, whatever the release has. A few chunks may be asked for `again`, by their numbers.
-    pub fn read_old(
+    /// Step 1, for the `sums` of some chunks of the head that now have these `ages`. They are not needed afterwards.
+    pub fn read_old(&self, sums: &Sums, ages: &[Age], since: Since, post: &impl Post) -> io::Result<Read> {
+        assert_eq!(ages.len(), sums.part.chunks.len(), "an age for each chunk");
+        let (chunks, first_root) = self.send((&sums.part, ages), Some((sums, &since)), post)?;
+        let gone = if self.plan.wanted == Wanted::Whole { since.gone } else { Bits::default() };
+        Ok(Read { part: sums.part.without_text(&self.folder, false)?.into(), chunks, first_root, gone })
+    }
+
+    /// Gives the first places of the chunks of a `part`, and of its roots.
+    fn send(
         &self,
-        stored: impl Iterator<Item = io::Result<(PackedChunk, Age)>>,
-        again: impl Fn(usize) -> io::Result<PackedChunk>,
-        held: &Labels,
+        (part, ages): (&SealedPart, &[Age]),
+        old: Option<(&Sums, &Since)>,
         post: &impl Post,
-    ) -> io::Result<Read> {
-        let (mut outbox, mut chunks) = (self.outbox(Message::Question, post), Vec::new());
-        let mut part = Part::new(&self.folder, self.memory_bytes);
-        for chunk in stored {
-            let (chunk, age) = chunk?;
-            let mut hashed = self.hasher.hash_stored(&Opened::new(chunk)?, age, held)?;
-            let first = self.take_places(hashed.term_count)?;
-            outbox.ask(&std::mem::take(&mut hashed.subjects), first)?;
-            hashed.blank.settle(&self.hasher);
-            part.push(&hashed)?;
-            chunks.push((first, age));
+    ) -> io::Result<(Vec<(u64, Age)>, u64)> {
+        let (mut outbox, mut chunks, none) =
+            (Outbox::new(self, Message::Question, post), Vec::new(), Since::default());
+        let (negates, since) = old.map_or((false, &none), |(sums, since)| (sums.is_of_release, since));
+        for (number, (kept, age)) in part.chunks.iter().zip(ages).enumerate() {
+            let first = self.take_places(kept.term_count)?;
+            chunks.push((first, *age));
+            if self.plan.wanted == Wanted::Difference {
+                let (positions, sums) = part.subjects(number)?;
+                for (position, sum) in positions.iter().zip(sums) {
+                    outbox.ask(Entry::of_subject(sum, negates, first + position as u64))?;
+                }
+            }
         }
-        let part = Arc::new(part.seal_side(&self.hasher, true, |_, number| Opened::new(again(number)?))?);
-        outbox.tally.rows[1] = part.rows();
-        self.send_shapes(part, chunks, outbox)
-    }
-
-    fn send_shapes(
-        &self,
-        part: Arc<SealedPart>,
-        chunks: Vec<(u64, Age)>,
-        mut outbox: Outbox<impl Post>,
-    ) -> io::Result<Read> {
         let first_root = self.take_places(part.node_count)?;
-        part.shapes.iter().try_for_each(|shapes| outbox.ask(&part.read(*shapes)?, first_root))?;
+        for number in 0..part.shapes.len() {
+            for (shape, root) in part.shapes(number)?.iter().filter(|it| !since.gone.has(it.1 as usize)) {
+                let hash = if since.held.has(root as usize) { fastrand::u128(..) } else { shape.hash() };
+                outbox.ask(
+                    Entry::of_structure(hash, old.is_some(), first_root + u64::from(root)).shortened(),
+                )?;
+            }
+        }
+        outbox.tally.rows[usize::from(old.is_some())] = part.rows() + since.rows;
         outbox.tally.oversized = part.oversized;
-        outbox.finish().map(|()| Read { part, chunks, first_root })
+        outbox.finish().map(|()| (chunks, first_root))
     }
 
     /// Steps 2 and 4. It ends early if `may_go_on` fails.
@@ -248,7 +186,7 @@ impl Share {
         let next = Range::new(true, &self.folder, self.memory_bytes / 2);
         let range = std::mem::replace(&mut *self.range.lock(), next);
         let (mut outbox, mut sorted, places) =
-            (self.outbox(Message::Answer, post), 0_u64, self.places_for_each_node());
+            (Outbox::new(self, Message::Answer, post), 0_u64, self.places_for_each_node());
         let note = |entries: &[Entry]| {
             sorted = sorted.wrapping_add(sum_of(self.number, entries));
             may_go_on()
@@ -261,73 +199,8 @@ impl Share {
         outbox.finish()
     }
 
-    /// Step 3, for a part that has been `read`. If it is of the head, `stored` gives its chunk of that number again.
-    /// `take` gets what each chunk has for the result, which may be nothing.
-    pub fn pick(
-        &self,
-        Read { part, chunks, first_root }: &Read,
-        stored: impl Fn(usize) -> io::Result<PackedChunk>,
-        post: &impl Post,
-        mut take: impl FnMut(Chunk) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let (marks, mut outbox, mut seen) =
-            (self.marks.read(), self.outbox(Message::Question, post), Bits::default());
-        let (is_whole, first_place) = (self.plan.wanted == Wanted::Whole, self.first_place());
-        let is_marked = |place: u64| marks.has((place - first_place) as usize);
-        for (number, (kept, &(first, age))) in part.chunks.iter().zip(chunks).enumerate() {
-            let (nodes, mut picked) = (Bits(part.read(kept.nodes)?), Bits::default());
-            for (position, root) in nodes.iter().zip(part.read::<u32>(part.roots[number])?) {
-                let place = first_root + u64::from(root);
-                let differs = root != NO_NODE && is_marked(place);
-                if differs && seen.insert(root as usize) {
-                    outbox.tally.unpicked = outbox.tally.unpicked.wrapping_sub(place + 1);
-                }
-                _ = root != NO_NODE && differs != (is_whole && age.is_old()) && picked.insert(position);
-            }
-            let (has_all, has_suspects) = (
-                is_whole && !age.is_old(),
-                marks.within((first - first_place) as usize, kept.term_count).next().is_some(),
-            );
-            if picked.0.is_empty() && !has_all && !has_suspects {
-                continue;
-            }
-            let chunk = if age.is_old() { Opened::new(stored(number)?)? } else { part.open(number)? };
-            // Most rows are ruled out by two look-ups, and the terms are gone through once for both kinds of rows.
-            let mut roles = vec![if has_all { PICKED_IF_PLAIN } else { 0 }; kept.term_count];
-            marks
-                .within((first - first_place) as usize, kept.term_count)
-                .for_each(|at| roles[at] = SUSPECT_IF_PLAIN);
-            nodes.iter().for_each(|at| roles[at] = BLANK);
-            picked.iter().for_each(|at| roles[at] = BLANK | PICKED);
-            let (mut are_suspects, role) =
-                (Vec::new(), |at: u32| roles.get(at as usize).copied().unwrap_or(0));
-            let mut rows = chunk.select(|[subject, _, object]| {
-                let both = role(subject) | role(object) & (BLANK | PICKED);
-                let is_taken = (both & PICKED != 0) | (both.wrapping_sub(1) < PICKED_IF_PLAIN);
-                if is_taken {
-                    are_suspects.push(both == SUSPECT_IF_PLAIN);
-                }
-                is_taken
-            })?;
-            if are_suspects.contains(&true) {
-                let mut suspects = std::mem::take(&mut rows);
-                if are_suspects.contains(&false) {
-                    let both = Opened::new(suspects.pack(false))?;
-                    let only = |kind: bool| {
-                        let mut kinds = are_suspects.iter();
-                        both.select(|_| kinds.next() == Some(&kind))
-                    };
-                    (suspects, rows) = (only(true)?, only(false)?);
-                }
-                self.suspect(suspects, age, &mut outbox)?;
-            }
-            take(if age.is_old() && !is_whole { as_deletions(rows) } else { rows })?;
-        }
-        outbox.finish()
-    }
-
     /// The text that is given out is hashed again, here and in the last step, so that the check covers all that lies between.
-    fn suspect(&self, chunk: Chunk, age: Age, outbox: &mut Outbox<impl Post>) -> io::Result<()> {
+    pub(crate) fn suspect(&self, chunk: Chunk, age: Age, outbox: &mut Outbox<impl Post>) -> io::Result<()> {
         let (first, mut entries) =
             (self.take_places(chunk.triples.len())?, Vec::with_capacity(chunk.triples.len()));
         self.for_each_row(&chunk, |hash, deletes| {
@@ -336,7 +209,7 @@ impl Share {
             entries.push(Entry::of_suspect(hash, age, deletes, entries.len() as u64));
         });
         outbox.tally.suspects += entries.len() as u64;
-        entries.iter().try_for_each(|it| outbox.push(it.node(self.plan.nodes), it.moved_by(first)))?;
+        entries.iter().try_for_each(|it| outbox.ask(it.moved_by(first)))?;
         let (text, (file, kept)) = (spool::write(chunk)?, &mut *self.suspects.write());
         file.append(&text).map(|extent| kept.push((extent, first, age)))
     }
@@ -366,7 +239,7 @@ impl Share {
     }
 }
 
-fn as_deletions(chunk: Chunk) -> Chunk {
+pub(crate) fn as_deletions(chunk: Chunk) -> Chunk {
     with_action(chunk, Action::Delete)
 }
 

@@ -18,7 +18,7 @@ pub(crate) fn read(bytes: &[u8]) -> io::Result<Opened> {
         postcard::from_bytes(bytes).map_err(io::Error::other)?;
     let terms = terms.terms();
     let triples = triples.read(terms.len()).map_err(io::Error::other)?;
-    Ok(Opened { terms: Default::default(), rows: Chunk { terms, triples, operations, position: 0 } })
+    Ok(Opened::of(Chunk { terms, triples, operations, position: 0 }))
 }
 
 #[test]

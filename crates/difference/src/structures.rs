@@ -112,7 +112,7 @@ impl Structures {
         }
         let (first, numbers) = (nodes.start as u32, nodes.start as u32..nodes.end as u32);
         self.parents.extend(roots.iter().map(|root| first + root).chain(numbers.clone().skip(roots.len())));
-        settled.iter().for_each(|(root, _)| _ = self.settled.insert((first + root) as usize));
+        settled.iter().for_each(|it| _ = self.settled.insert((first + it.root) as usize));
         for row in rows.iter().filter(|row| roots.is_empty() && !row.ends.contains(&NO_NODE)) {
             join(&mut self.parents, row.ends.map(|node| first + node));
         }
@@ -135,9 +135,11 @@ impl Structures {
         };
         let rows =
             Vec::from_iter(blank.rows.iter().map(|row| Row { ends: row.ends.map(&mut position), ..*row }));
-        let settled = Vec::from_iter(blank.settled.iter().map(|&(root, shape)| Row::new([root, 0], shape)));
-        let (rows, names, settled) =
-            (self.file.append(&rows)?, self.file.append::<[u64; 2]>(&names)?, self.file.append(&settled)?);
+        let (rows, names, settled) = (
+            self.file.append(&rows)?,
+            self.file.append::<[u64; 2]>(&names)?,
+            self.file.append(&blank.settled)?,
+        );
         Ok(Waiting { nodes, batch: blank.batch, rows, names, settled })
     }
 
@@ -173,7 +175,7 @@ impl Structures {
         let counts = |root: u32| root != NO_NODE && !held.has(root as usize);
         for chunk in &self.chunks {
             let (mut rows, mut names, mut settled, mut named) =
-                (Vec::<Row>::new(), Vec::<[u64; 2]>::new(), Vec::<Row>::new(), Vec::new());
+                (Vec::<Row>::new(), Vec::<[u64; 2]>::new(), Vec::<Shape>::new(), Vec::new());
             let all = &self.parents[chunk.nodes.clone()];
             take(Found::Roots(all))?;
             self.file.read_onto(chunk.rows, &mut rows)?;
@@ -191,9 +193,12 @@ impl Structures {
                 !spans && counts(root)
             });
             spanning.extend(&named)?;
-            let mut found = shapes(hasher, &mut rows, &roots);
+            let mut found = shapes(hasher, &mut rows, &roots, names.iter().map(|it| it[1]));
             found.extend(
-                settled.iter().map(|it| (all[it.ends[0] as usize], it.hash())).filter(|it| counts(it.0)),
+                settled
+                    .iter()
+                    .map(|it| Shape { root: all[it.root as usize], ..*it })
+                    .filter(|it| counts(it.root)),
             );
             take(Found::Shapes(&found))?;
         }
@@ -203,10 +208,10 @@ impl Structures {
             Ok(rows) => take(Found::Shapes(&shapes_of_named(hasher, rows))),
             Err(root) => {
                 oversized += 1;
-                take(Found::Shapes(&[(root, fastrand::u128(..))]))
+                take(Found::Shapes(&[Shape::unique(root)]))
             }
         })?;
-        take(Found::Shapes(&Vec::from_iter(held.iter().map(|root| (root as u32, fastrand::u128(..))))))?;
+        take(Found::Shapes(&Vec::from_iter(held.iter().map(|root| Shape::unique(root as u32)))))?;
         take(Found::Held(held)).map(|()| oversized)
     }
 }
@@ -295,17 +300,18 @@ fn for_whole_structures(
 }
 
 fn shapes_of_named(hasher: &Hasher, named: &[NamedRow]) -> Vec<Shape> {
-    let (mut nodes, mut roots) = (HashMap::with_capacity(named.len()), Vec::new());
+    let (mut nodes, mut roots, mut labels) = (HashMap::with_capacity(named.len()), Vec::new(), Vec::new());
     let mut rows = Vec::from_iter(named.iter().map(|&NamedRow { root, names, rest }| {
         let ends = names.map(|name| match name {
             0 => NO_NODE,
             _ => *nodes.entry((root, name)).or_insert_with(|| {
                 roots.push(root as u32);
+                labels.push(name);
                 roots.len() as u32 - 1
             }),
         });
         Row { ends, rest }
     }));
     drop(nodes);
-    shapes(hasher, &mut rows, &roots)
+    shapes(hasher, &mut rows, &roots, labels.into_iter())
 }

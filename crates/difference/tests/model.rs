@@ -1,14 +1,15 @@
 //! Seeded releases, against a model that finds each structure's least form by trying every order of its nodes.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use fastrand::Rng;
 use tessera_difference::{
-    Age, Entry, Gather, Hasher, Message, Part, Plan, Share, Tally, Wanted, parts, scopes,
+    Age, Entry, Gather, Hasher, Message, Part, Plan, Share, Since, Sums, Tally, Wanted, parts, scopes,
 };
-use tessera_rdf::{Action, Chunk, ChunkBuilder, PackedChunk};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Operation, PackedChunk};
 
 /// The chunks of each of its batches.
 type Head = Vec<Vec<Chunk>>;
@@ -16,6 +17,15 @@ type Head = Vec<Vec<Chunk>>;
 type Row = [String; 4];
 /// A row or a structure, whose labels mean something only within it.
 type Unit = Vec<Row>;
+
+/// Sums, with the key, the bytes and the age of each chunk that they were made of.
+type Kept = (Vec<([u8; 16], Vec<u8>, Age)>, Arc<Sums>);
+
+thread_local! {
+    static KEPT: RefCell<Vec<Kept>> = RefCell::default();
+    /// How often kept sums were used as they are, were used with later deletions, and were of no use.
+    static USES: RefCell<[usize; 3]> = RefCell::default();
+}
 
 fn row(subject: &str, predicate: &str, object: &str) -> Row {
     [subject, predicate, object, ""].map(str::to_owned)
@@ -134,20 +144,41 @@ fn compare(
         .iter()
         .zip(1..)
         .flat_map(|(chunks, batch)| chunks.iter().map(move |it| (it, Age { batch, is_exact })));
+    let texts = Vec::from_iter(head.iter().flatten().map(Chunk::encode));
     let old = Vec::from_iter(old.map(|(chunk, age)| (PackedChunk::decode(&chunk.encode()).unwrap(), age)));
     let mut read = Vec::new();
+    let mut kept = KEPT.take();
     for part in parts(Vec::from_iter(old.iter().map(|it| scopes(&it.0).unwrap())).iter()) {
-        let chunks = part.iter().filter(|_| fault != "the head is not read").map(|&at| Ok(old[at].clone()));
-        read.push((
-            shares[read.len() % nodes].read_old(
-                chunks,
-                |at| Ok(old[part[at]].0.clone()),
-                &Default::default(),
-                &post,
-            )?,
-            part,
-        ));
+        if fault == "the head is not read" {
+            continue;
+        }
+        let (share, chunks) =
+            (&shares[read.len() % nodes], Vec::from_iter(part.iter().map(|at| old[*at].clone())));
+        let made_of = Vec::from_iter(part.iter().map(|at| (plan.key, texts[*at].clone(), old[*at].1)));
+        let is_for = |it: &&Kept| {
+            made_of.starts_with(&it.0)
+                && made_of.get(it.0.len()).is_none_or(|next| next.2.batch > it.0[it.0.len() - 1].2.batch)
+        };
+        let usable = kept.iter().rfind(is_for).map(|(own, sums)| {
+            let later = &chunks[own.len()..];
+            let since =
+                share.since(sums, later.iter().map(|it| Ok(it.0.clone())), |at| Ok(later[at].0.clone()))?;
+            USES.with_borrow_mut(|it| it[usize::from(!later.is_empty()) + usize::from(since.is_none())] += 1);
+            io::Result::Ok(since.map(|since| (own.len(), sums.clone(), since)))
+        });
+        let (count, sums, since) = match usable.transpose()?.flatten() {
+            Some(usable) => usable,
+            None => {
+                let sums =
+                    Arc::new(share.sum(chunks.iter().cloned().map(Ok), |at| Ok(chunks[at].0.clone()))?);
+                kept.push((made_of, sums.clone()));
+                (chunks.len(), sums, Since::default())
+            }
+        };
+        let ages = Vec::from_iter(chunks[..count].iter().map(|it| it.1));
+        read.push((share.read_old(&sums, &ages, since, &post)?, part));
     }
+    KEPT.set(kept);
     for chunks in files {
         let mut part = Part::new(folder.path(), memory_bytes);
         chunks.iter().try_for_each(|chunk| part.push(&hasher.hash(chunk.clone())?))?;
@@ -157,8 +188,17 @@ fn compare(
     let mut gather = Gather::new(|chunk| Ok(chunk).map(|it| result.push(it)));
     shares.iter().try_for_each(|share| share.pair(&post, || Ok(())))?;
     for (number, (read, part)) in read.iter().enumerate() {
-        let again = |at: usize| Ok(old[part[at] ^ usize::from(fault == "other text is read")].0.clone());
-        shares[number % nodes].pick(read, again, &post, |rows| gather.push(rows))?;
+        let mut picking = shares[number % nodes].picking(read, &post);
+        while let Some(order) = picking.next_order()? {
+            let picked = match part.get(order.number) {
+                Some(at) => {
+                    order.carry_out(old[at ^ usize::from(fault == "other text is read")].0.clone())?
+                }
+                None => picking.carry_out(&order)?,
+            };
+            gather.push(picking.accept(picked)?)?;
+        }
+        picking.finish()?;
         gather.cut()?;
     }
     shares.iter().try_for_each(|share| share.pair(&post, || Ok(())))?;
@@ -172,7 +212,9 @@ fn compare(
 }
 
 fn plan(wanted: Wanted, random: &mut Rng) -> Plan {
-    Plan { key: random.u128(..).to_le_bytes(), nodes: random.u32(1..4), wanted }
+    // Most nights have the key of the night before.
+    let lasting = KEPT.with_borrow(|it| Some(it.last()?.0[0].0)).filter(|_| random.u8(..5) > 0);
+    Plan { key: lasting.unwrap_or(random.u128(..).to_le_bytes()), nodes: random.u32(1..4), wanted }
 }
 
 fn cut(files: &[Vec<Row>], random: &mut Rng) -> Vec<Vec<Chunk>> {
@@ -228,6 +270,7 @@ fn surplus(one: &BTreeMap<Unit, usize>, other: &BTreeMap<Unit, usize>) -> BTreeM
 #[test]
 fn exactly_the_units_that_differ_come_and_go() {
     for seed in 0..40 {
+        KEPT.take();
         let (random, mut units, mut head) = (&mut Rng::with_seed(seed), Vec::<Unit>::new(), Head::new());
         for number in 0..6 {
             let loss = [0, 10, 10, 100][random.usize(..4)];
@@ -252,6 +295,7 @@ fn exactly_the_units_that_differ_come_and_go() {
             assert_eq!(census(&stored(&head)), new);
         }
     }
+    assert!(USES.take()[..2].iter().all(|it| *it > 20));
 }
 
 fn linked(links: impl IntoIterator<Item = (usize, usize)>) -> Unit {
@@ -345,6 +389,38 @@ fn a_row_that_is_stored_twice_may_go_and_come_and_only_changed_subjects_are_susp
         );
         head.push(batch);
         assert!(stored(&head).iter().eq(&rows[..count]));
+    }
+}
+
+#[test]
+fn kept_sums_know_which_twin_has_gone_and_give_way_if_a_structure_goes_in_part_or_comes_back() {
+    let label = |it: &str| format!("_:tsrb{:024}_{it}", 0);
+    let twin = |it: &str| vec![row("<e:s>", "<e:p>", &label(it)), row(&label(it), "<e:q>", "<e:o>")];
+    let deleting = |rows: &[Row]| {
+        let operations = vec![Operation { action: Action::Delete, graph: None, triples: rows.len() as u32 }];
+        vec![Chunk { operations, ..chunk_of(rows) }]
+    };
+    let longer = [twin("c"), vec![row(&label("c"), "<e:r>", "<e:o>")]].concat();
+    let first = vec![chunk_of(&[twin("a"), twin("b"), longer.clone()].concat())];
+    // (the later batches, whether the sums are of use, the rows that then go)
+    let cases = [
+        (vec![deleting(&twin("a"))], true, [twin("b"), longer.clone()].concat()),
+        (vec![deleting(&twin("b")), deleting(&longer)], true, twin("a")),
+        (vec![deleting(&twin("c"))], false, [twin("a"), twin("b")].concat()),
+        (
+            vec![deleting(&twin("a")), deleting(&longer), vec![chunk_of(&twin("a"))]],
+            false,
+            [twin("a"), twin("b")].concat(),
+        ),
+    ];
+    let plan = Plan { key: [7; 16], nodes: 2, wanted: Wanted::Difference };
+    for (later, is_of_use, went) in cases {
+        KEPT.take();
+        compare((plan, 1 << 20), (&vec![first.clone()], true), &[], "").unwrap().1.check(7, 0).unwrap();
+        let (batch, _) =
+            compare((plan, 1 << 20), (&[vec![first.clone()], later].concat(), true), &[], "").unwrap();
+        assert_eq!(USES.take(), [0, usize::from(is_of_use), usize::from(!is_of_use)]);
+        assert_eq!(rows_that(Action::Delete, &batch), went.into_iter().collect());
     }
 }
 

@@ -49,11 +49,18 @@ impl Scratch {
         Self { folder: folder.to_owned(), file: None, bytes: 0 }
     }
 
+    /// How large it is.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Adds a piece. After an error, the earlier ones can still be read.
     pub fn append<T: bytemuck::Pod>(&mut self, piece: &[T]) -> io::Result<Extent> {
         let (piece, offset) = (bytemuck::cast_slice(piece), self.bytes);
-        let file = self.file.take().map_or_else(|| nameless_file(&self.folder), Ok)?;
-        disk::write(self.file.insert(file), offset, piece)?;
+        if !piece.is_empty() {
+            let file = self.file.take().map_or_else(|| nameless_file(&self.folder), Ok)?;
+            disk::write(self.file.insert(file), offset, piece)?;
+        }
         self.bytes += piece.len() as u64;
         ALL_BYTES.fetch_add(piece.len() as u64, Relaxed);
         Ok(Extent { offset, bytes: piece.len(), checksum: xxh3_64(piece) })
@@ -61,6 +68,9 @@ impl Scratch {
 
     /// Adds to `records` a piece that was appended as such records. After an error they are as they were.
     pub fn read_onto<T: bytemuck::Pod>(&self, extent: Extent, records: &mut Vec<T>) -> io::Result<()> {
+        if extent.bytes == 0 {
+            return Ok(());
+        }
         let (file, start) = (self.file.as_ref().expect("the extent is of this file"), records.len());
         records.resize(start + extent.bytes / size_of::<T>(), T::zeroed());
         let piece = bytemuck::cast_slice_mut(&mut records[start..]);

@@ -33,7 +33,7 @@ impl Site {
         (0..FILES).map(write).collect()
     }
 
-    fn send_dump(&self, night: usize, options: &str) -> String {
+    pub(crate) fn send_dump(&self, night: usize, options: &str) -> String {
         self.ok(&format!("{REPLACE} {options} {}", self.dump(night).join(" ")), "")
     }
 
@@ -42,12 +42,12 @@ impl Site {
     }
 
     /// How many rows came and went with the head.
-    fn stored(&self) -> [u64; 2] {
+    pub(crate) fn stored(&self) -> [u64; 2] {
         ["came", "went"].map(|it| self.head()["delivery"]["difference"][it].as_u64().unwrap())
     }
 
     #[track_caller]
-    fn assert_holds(&self, night: usize) {
+    pub(crate) fn assert_holds(&self, night: usize) {
         self.ok("run", "");
         let query = "SELECT ?e ?name ?mass { GRAPH <x:lab> { ?e <x:name> ?name ; <x:has> [ <x:part> [ <x:mass> ?mass ] ] } }";
         let expected = (0..ENTRIES).map(|number| {

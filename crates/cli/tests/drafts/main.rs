@@ -17,6 +17,7 @@ mod histories;
 mod ids;
 mod isolation;
 mod keeping;
+mod kept_sums;
 mod live_writes;
 mod masks;
 mod mixed_histories;

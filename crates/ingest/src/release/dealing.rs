@@ -1,5 +1,5 @@
 //! Shares out the reading of a head. A node asks for a task whenever it has a thread free, so a slow one takes fewer, and it first gets
-//! those that lie on its own disk.
+//! those whose sums it has [kept](super::keeping), and then those that lie on its own disk.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tessera_catalog::{Catalog, FileId, NodeId};
 use tessera_difference::parts;
 
+use super::keeping::{Offer, mark_of};
 use super::messages::{Stored, Task};
 
 /// Smaller tasks are put together. So what goes from small parts fills a chunk.
@@ -25,6 +26,52 @@ pub(super) struct Tasks {
     near: HashMap<NodeId, Vec<usize>>,
     /// Those of all.
     any: Vec<usize>,
+    /// For each node, those for which it has sums.
+    own: HashMap<NodeId, Vec<Task>>,
+}
+
+/// Some chunks that one thread must read together, and their scopes. Perhaps a node has offered their sums, under an id.
+pub(super) struct Group {
+    pub chunks: Vec<Stored>,
+    pub scopes: BTreeSet<u64>,
+    pub offer: Option<(NodeId, u64)>,
+}
+
+/// Gives the chunks of a `head` that none of the `offers` is good for, and a group for each that is taken.
+pub(super) fn take_offers(
+    catalog: &Catalog,
+    head: &[Stored],
+    mut offers: Vec<(NodeId, Offer)>,
+) -> (Vec<Stored>, Vec<Group>) {
+    let marks = head.iter().enumerate().filter_map(|(at, it)| Some((mark_of(catalog, &it.0)?, at)));
+    let (positions, mut is_taken, mut groups) =
+        (HashMap::<_, _>::from_iter(marks), vec![false; head.len()], Vec::new());
+    offers.sort_by_cached_key(|(_, it)| Reverse(it.chunks.iter().map(|it| it.1).sum::<u64>()));
+    for (node, Offer { id, chunks, ages, scopes }) in offers {
+        let own = Vec::from_iter(
+            chunks.iter().filter_map(|it| positions.get(it).copied()).filter(|at| !is_taken[*at]),
+        );
+        if BTreeSet::from_iter(&own).len() == chunks.len()
+            && ages.is_none_or(|ages| own.iter().map(|at| head[*at].1).eq(ages))
+        {
+            own.iter().for_each(|at| is_taken[*at] = true);
+            groups.push(Group {
+                chunks: own.iter().map(|at| head[*at]).collect(),
+                scopes,
+                offer: Some((node, id)),
+            });
+        }
+    }
+    (head.iter().zip(is_taken).filter(|it| !it.1).map(|it| *it.0).collect(), groups)
+}
+
+/// The task for the `groups` of a part, and its node, if the sums of the first can stand for it.
+fn task_with_sums(groups: &[&Group]) -> Option<(NodeId, Task)> {
+    let (first, later) = groups.split_first()?;
+    let ((node, id), last) = (first.offer?, first.chunks.iter().map(|it| it.1.batch).max()?);
+    let chunks = groups.iter().flat_map(|it| &it.chunks).copied().collect();
+    let is_later = later.iter().all(|it| it.offer.is_none() && it.chunks.iter().all(|it| it.1.batch > last));
+    is_later.then_some((node, Task { chunks, is_part: true, kept: Some((id, first.chunks.len())) }))
 }
 
 pub(super) fn rows_of(chunks: &[Stored]) -> u64 {
@@ -51,25 +98,27 @@ fn joined(groups: impl IntoIterator<Item = Vec<Stored>>, rows_min: u64) -> Vec<V
 }
 
 impl Tasks {
-    /// For so many `nodes`. The `single` chunks are not known to have blank nodes. The others come with their scopes, and make whole parts.
-    pub fn new(
-        catalog: &Catalog,
-        nodes: usize,
-        single: Vec<Stored>,
-        blank: &[(Stored, BTreeSet<u64>)],
-    ) -> Self {
+    /// For so many `nodes`. The `single` chunks are not known to have blank nodes. The `groups` make whole parts, and those with offers come first.
+    pub fn new(catalog: &Catalog, nodes: usize, single: Vec<Stored>, groups: &[Group]) -> Self {
         let rows_min = TASK_ROWS_MIN.max(rows_of(&single) / (nodes as u64 * TASKS_FOR_A_NODE));
         let mut by_holders = BTreeMap::<_, Vec<_>>::new();
         for chunk in single {
             by_holders.entry(BTreeSet::from_iter(holders_of(catalog, &chunk))).or_default().push(vec![chunk]);
         }
         let single = by_holders.into_values().flat_map(|chunks| joined(chunks, rows_min));
-        let whole = parts(blank.iter().map(|it| &it.1)).into_iter();
-        let mut whole =
-            Vec::from_iter(whole.map(|part| Vec::from_iter(part.into_iter().map(|at| blank[at].0))));
+        let (mut whole, mut own) = (Vec::<Vec<Stored>>::new(), HashMap::<_, Vec<_>>::new());
+        for part in parts(groups.iter().map(|it| &it.scopes)) {
+            let part = Vec::from_iter(part.into_iter().map(|at| &groups[at]));
+            match task_with_sums(&part) {
+                Some((node, task)) => own.entry(node).or_default().push(task),
+                None => whole.push(part.iter().flat_map(|it| &it.chunks).copied().collect()),
+            }
+        }
         whole.sort_by_cached_key(|part| Reverse(rows_of(part)));
-        let whole = joined(whole, TASK_ROWS_MIN).into_iter().map(|chunks| Task { chunks, is_part: true });
-        let mut all = Vec::from_iter(single.map(|chunks| Task { chunks, is_part: false }).chain(whole));
+        let whole =
+            joined(whole, TASK_ROWS_MIN).into_iter().map(|chunks| Task { chunks, is_part: true, kept: None });
+        let mut all =
+            Vec::from_iter(single.map(|chunks| Task { chunks, is_part: false, kept: None }).chain(whole));
         all.sort_by_cached_key(|task| rows_of(&task.chunks));
 
         let mut near = HashMap::<_, Vec<_>>::new();
@@ -84,14 +133,17 @@ impl Tasks {
                 .filter(|it| 2 * it.1 > rows)
                 .for_each(|(node, _)| near.entry(node).or_default().push(position));
         }
-        Self { any: (0..all.len()).collect(), all: all.into_iter().map(Some).collect(), near }
+        Self { any: (0..all.len()).collect(), all: all.into_iter().map(Some).collect(), near, own }
     }
 
     /// The next task for a `node`, unless all have been dealt.
     pub fn next_for(&mut self, node: NodeId) -> Option<Task> {
-        let Self { all, near, any } = self;
+        let Self { all, near, any, own } = self;
         let mut last_of =
             |positions: &mut Vec<usize>| std::iter::from_fn(|| positions.pop()).find_map(|at| all[at].take());
-        last_of(near.entry(node).or_default()).or_else(|| last_of(any))
+        own.get_mut(&node)
+            .and_then(Vec::pop)
+            .or_else(|| last_of(near.entry(node).or_default()))
+            .or_else(|| last_of(any))
     }
 }

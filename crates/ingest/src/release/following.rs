@@ -112,6 +112,10 @@ async fn take_steps(uploads: Arc<Uploads>, channel: Channel, open: Open) -> Opti
             Step::Pick(keeps_own) => leader.answer(effort, follower.pick(keeps_own)).await?,
             Step::Finish => leader.answer(effort, follower.finish()).await?,
             Step::WriteAll(keeps_own) => leader.answer(effort, follower.write_all(keeps_own)).await?,
+            Step::DropSums => {
+                uploads.staged.kept.drop_used(&follower.transfers.origin);
+                leader.answer(effort, async { Ok(()) }).await?;
+            }
             Step::DropRows => {
                 discard(uploads.staged.with(&name, |it| it.take_rows()));
                 return None;
@@ -150,5 +154,6 @@ fn open_with(
         known.clone()
     };
     let (transfers, (read, watch)) = (Transfers::new(uploads, &catalog, open), Default::default());
+    summary.offers = transfers.uploads.staged.kept.offers(&transfers.origin);
     Ok((Follower { transfers, wishes, sieve, files: files.into(), read, watch }.into(), summary))
 }

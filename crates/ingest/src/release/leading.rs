@@ -1,6 +1,6 @@
 //! Takes the nodes through one comparison. The leader is the node that got the request, and handles neither rows nor their hashes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,9 +17,11 @@ use tessera_peer::Channel;
 use tessera_rdf::Piece;
 use tokio::time::timeout;
 
-use super::dealing::{KnownScopes, Tasks, rows_of};
+use super::dealing::{Group, KnownScopes, Tasks, rows_of, take_offers};
+use super::keeping::Offer;
 use super::locating::{About, helpers};
 use super::messages::{Answer, CHANNEL, Effort, Fault, Open, SILENCE_MAX, Step, Stored, Summary, Written};
+use super::reading::Waiting;
 use super::recalling::Recall;
 use super::staged::{File, Sent, discard};
 use super::{Body, Located, Name};
@@ -58,6 +60,7 @@ struct Member {
     channel: Channel,
     /// Of its files.
     rows: u64,
+    offers: Vec<Offer>,
     /// Whether it, or a node that it has called, has been silent while it was up.
     is_cut: bool,
 }
@@ -127,7 +130,10 @@ impl Uploads {
             });
         }
         let catalog = self.node.with_batch(self.node.consensus.local(), &name.id).await?;
-        let key = name.saved_key(&catalog).unwrap_or_else(|| self.staged.key_for(&name));
+        let key = name
+            .saved_key(&catalog)
+            .or(self.lasting_key(&name).await)
+            .unwrap_or_else(|| self.staged.key_for(&name));
         let file @ File { sent, .. } = self.take_in(&catalog, new, key, pieces).await?;
         // No sender can give a file this name.
         let own_file = format!("\n{}", fastrand::u64(..));
@@ -217,7 +223,7 @@ impl Comparison {
         let connect = |node: NodeId| async move {
             let to = addressee(&own.consensus.local(), node);
             let channel = own.persistently(node, || own.network.open(&to, CHANNEL)).await?;
-            Ok::<_, Error>(Member { node, channel, rows: 0, is_cut: false })
+            Ok::<_, Error>(Member { node, channel, rows: 0, offers: Vec::new(), is_cut: false })
         };
         let rows = (head_rows + self.located.sent.rows) / nodes.len() as u64;
         let (members, mut ends) =
@@ -229,7 +235,7 @@ impl Comparison {
             let open = Open { comparison, leader, plan, nodes, number, name, files, rows, first_chunk };
             let (summary, effort): (Summary, _) = member.ask(own, &open, &Mutex::default()).await?;
             ends.push((began.elapsed().as_millis() as u64, node, effort));
-            self.members.push(Member { rows: summary.sent.rows, ..member });
+            self.members.push(Member { rows: summary.sent.rows, offers: summary.offers, ..member });
             self.scopes.extend(summary.scopes);
             sent.add(summary.sent);
             distinct.merge(&summary.distinct);
@@ -287,7 +293,8 @@ impl Comparison {
     /// Given after how many milliseconds each node ended it. The bytes are those of the mean node.
     fn log_step(&self, step: &str, mut ends: Vec<(u64, NodeId, Effort)>) {
         ends.sort_by_key(|it| it.0);
-        let mean = |of: fn(&Effort) -> u64| ends.iter().map(|it| of(&it.2)).sum::<u64>() / ends.len() as u64;
+        let sum = |of: fn(&Effort) -> u64| ends.iter().map(|it| of(&it.2)).sum::<u64>();
+        let mean = |of| sum(of) / ends.len() as u64;
         let (ms, last, _) = ends[ends.len() - 1];
         tracing::info!(
             batch = self.name.id,
@@ -295,11 +302,14 @@ impl Comparison {
             ms,
             first_ms = ends[0].0,
             median_ms = ends[ends.len() / 2].0,
+            most_ms = ends[(ends.len() * 9).div_ceil(10) - 1].0,
             last = %self.uploads.node.consensus.local().name(last),
             read = mean(|it| it.read),
             fetched = mean(|it| it.fetched),
             sent = mean(|it| it.sent),
             written = mean(|it| it.written),
+            kept_rows = sum(|it| it.kept),
+            helped = sum(|it| it.helped),
             "a step of a comparison"
         );
     }
@@ -327,7 +337,10 @@ impl Comparison {
         }
         let [came, went] = all.chunks.each_ref().map(|it| it.iter().map(|it| it.triples).sum::<u64>());
         if is_compared {
-            all.tally.check(rows_of(&stored), rows).map_err(Error::unavailable)?;
+            if let Err(fault) = all.tally.check(rows_of(&stored), rows) {
+                _ = self.all::<()>(|_| Step::DropSums).await;
+                return Err(Error::unavailable(fault));
+            }
         } else if came != rows {
             return Err(Error::internal("not all rows of a release were written"));
         }
@@ -359,10 +372,13 @@ impl Comparison {
 
     async fn compare(&mut self, stored: &[Stored], recall: &mut Recall) -> Result<Vec<Written>, Error> {
         let (catalog, nodes) = (self.uploads.node.consensus.local(), self.members.len());
-        let (mut single, mut blank, mut is_all_known) = (Vec::new(), Vec::new(), true);
-        for &chunk in stored {
+        let offers = self.members.iter_mut().flat_map(|it| it.offers.drain(..).map(|offer| (it.node, offer)));
+        let (others, mut groups) = take_offers(&catalog, stored, offers.collect());
+        let (mut single, mut is_all_known) = (Vec::new(), true);
+        let group_of = |(chunk, scopes): Waiting| Group { chunks: vec![chunk], scopes, offer: None };
+        for chunk in others {
             match self.scopes.remove(&chunk.0.file).filter(|_| chunk.0.part.is_none()) {
-                Some(scopes) if !scopes.is_empty() => blank.push((chunk, scopes)),
+                Some(scopes) if !scopes.is_empty() => groups.push(group_of((chunk, scopes))),
                 known => {
                     is_all_known &= known.is_some();
                     single.push(chunk);
@@ -371,15 +387,14 @@ impl Comparison {
         }
         if !is_all_known {
             let tasks = Tasks::new(&catalog, nodes, std::mem::take(&mut single), &[]);
-            let found: Vec<Vec<(Stored, BTreeSet<u64>)>> =
-                self.all_with(tasks, |_| Step::Read(Watch::default())).await?;
-            blank.extend(found.into_iter().flatten());
+            let found: Vec<Vec<Waiting>> = self.all_with(tasks, |_| Step::Read(Watch::default())).await?;
+            groups.extend(found.into_iter().flatten().map(group_of));
         }
         let (watch, tasks) = (
-            recall.watch(&self.uploads, !blank.is_empty()).await?,
-            Tasks::new(&catalog, nodes, single, &blank),
+            recall.watch(&self.uploads, groups.iter().any(|it| !it.scopes.is_empty())).await?,
+            Tasks::new(&catalog, nodes, single, &groups),
         );
-        self.all_with::<Vec<(Stored, BTreeSet<u64>)>>(tasks, |_| Step::Read(watch.clone())).await?;
+        self.all_with::<Vec<Waiting>>(tasks, |_| Step::Read(watch.clone())).await?;
         self.all::<()>(|_| Step::Pair).await?;
         self.all::<()>(Step::Pick).await?;
         self.all::<()>(|_| Step::Pair).await?;

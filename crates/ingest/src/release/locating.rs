@@ -112,15 +112,15 @@ pub(super) fn serve(uploads: &Arc<Uploads>) {
     });
 }
 
-/// That of most files. Before there are any, all who ask take that of the first node.
-fn common_key(holdings: &BTreeMap<NodeId, Holding>) -> Option<Key> {
+/// That of most files. Before there are any, all who ask take the `lasting` one, or else that of the first node.
+fn common_key(holdings: &BTreeMap<NodeId, Holding>, lasting: Option<Key>) -> Option<Key> {
     let mut counts = BTreeMap::<_, usize>::new();
     holdings
         .values()
         .flat_map(|it| &it.keys)
         .for_each(|(key, count)| *counts.entry(*key).or_default() += count);
     let most = counts.into_iter().max_by_key(|it| it.1);
-    most.map(|it| it.0).or(holdings.values().next().map(|it| it.own_key))
+    most.map(|it| it.0).or(lasting).or(holdings.values().next().map(|it| it.own_key))
 }
 
 impl Uploads {
@@ -212,8 +212,9 @@ impl Uploads {
         if let Some(key) = name.saved_key(catalog).or_else(|| self.staged.with(name, |it| it.key)) {
             return key;
         }
-        let key =
-            common_key(&self.look(catalog, name, About::Keys).await).unwrap_or(self.staged.key_for(name));
+        let lasting = self.lasting_key(name).await;
+        let key = common_key(&self.look(catalog, name, About::Keys).await, lasting)
+            .unwrap_or(self.staged.key_for(name));
         self.staged.with(name, |it| *it.key.insert(key))
     }
 
@@ -255,7 +256,7 @@ pub(super) fn find(
     if missing.len() < wanted.len() {
         return Err(Error::bad_input("two files of the release have the same name"));
     }
-    let key = saved_key.or_else(|| common_key(holdings)).unwrap_or_default();
+    let key = saved_key.or_else(|| common_key(holdings, None)).unwrap_or_default();
     let mut copies = HashMap::<_, Vec<_>>::new();
     for (node, holding) in holdings {
         for (file, held) in holding.files.iter().filter(|it| it.1.key == key) {

@@ -11,6 +11,7 @@ use tessera_peer::Call;
 
 use super::Name;
 use super::dealing::KnownScopes;
+use super::keeping::Offer;
 use super::staged::Sent;
 use crate::distinct::Distinct;
 use crate::sieve::{Found, Pass};
@@ -45,6 +46,7 @@ pub(super) struct Summary {
     pub imports: BTreeSet<String>,
     pub found: Found,
     pub scopes: KnownScopes,
+    pub offers: Vec<Offer>,
 }
 
 /// A chunk of the head.
@@ -56,6 +58,8 @@ pub(super) struct Task {
     pub chunks: Vec<Stored>,
     /// Whether they are whole parts. Otherwise those with blank nodes are left for theirs.
     pub is_part: bool,
+    /// The node has offered the sums of the first so many, under this id. The others are of later batches.
+    pub kept: Option<(u64, usize)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +78,8 @@ pub(super) enum Step {
     WriteAll(bool),
     /// The release has been saved.
     DropRows,
+    /// The comparison has failed its check, perhaps for sums that were kept. It is answered.
+    DropSums,
 }
 
 impl Step {
@@ -81,12 +87,12 @@ impl Step {
         match self {
             Self::Sift(..) => "sift",
             Self::Read(_) => "read",
-
             Self::Pair => "pair",
             Self::Pick(_) => "pick",
             Self::Finish => "finish",
             Self::WriteAll(_) => "write all",
             Self::DropRows => "drop rows",
+            Self::DropSums => "drop sums",
         }
     }
 }
@@ -112,6 +118,9 @@ pub(super) struct Effort {
     pub sent: u64,
     /// Of new chunks.
     pub written: u64,
+    /// The rows of the head whose sums had been kept, and the chunks that others have picked from for it.
+    pub kept: u64,
+    pub helped: u64,
     /// Whether another node was up, and could not be reached.
     pub is_cut: bool,
 }

@@ -7,12 +7,15 @@
 //! Nothing but that batch is durable. A node that fails ends the comparison, and only the files that it had must be sent again. So must
 //! those of a node that lacks the [room] to compare them.
 
+mod assisting;
 mod dealing;
 mod following;
 mod helping;
+mod keeping;
 mod leading;
 mod locating;
 mod messages;
+mod reading;
 mod recalling;
 mod room;
 mod senders;
@@ -94,6 +97,8 @@ pub(crate) fn just_saved() -> tessera_node::Error {
 pub(crate) fn start(uploads: &Arc<Uploads>) {
     locating::serve(uploads);
     following::serve(uploads);
+    assisting::serve(uploads);
     helping::serve(uploads);
+    uploads.node.spawn("kept sums", keeping::keep_tidy(uploads.clone()));
     uploads.node.spawn("staged files", staged::keep_tidy(uploads.clone()));
 }

@@ -91,8 +91,12 @@ impl Uploads {
     /// Scratch files leave the disk's reserve alone. Those of the release with this `name` go before those that were idle when it began.
     pub(super) fn check_room(&self, name: &Name) -> io::Result<()> {
         let has_room = || self.node.files.store.room_bytes().map(|it| it > 0);
-        if has_room()? {
-            return Ok(());
+        loop {
+            if has_room()? {
+                return Ok(());
+            } else if !self.staged.kept.make_way() {
+                break;
+            }
         }
         let (began, catalog) = (self.staged.with(name, |it| it.began), self.node.consensus.local());
         drop(

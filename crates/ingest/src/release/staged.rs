@@ -42,6 +42,7 @@ pub(crate) struct Staged {
     pub(super) places: Arc<tokio::sync::Semaphore>,
     pub(super) helping: Mutex<super::helping::Helping>,
     pub(super) scopes: Mutex<super::dealing::KnownScopes>,
+    pub(super) kept: super::keeping::KeptSums,
 }
 
 pub(super) struct Release {
@@ -104,13 +105,14 @@ pub(super) fn discard(files: impl Send + 'static) {
 
 impl Staged {
     pub fn new(node: &Node) -> Self {
-        let (releases, keys, shares, scopes, helping) = Default::default();
+        let (releases, keys, shares, scopes, helping, kept) = Default::default();
         Self {
             releases,
             keys,
             shares,
             scopes,
             helping,
+            kept,
             memory: Room::new(node.config.memory().uploads),
             places: places_for_files(node),
         }
@@ -169,7 +171,7 @@ impl Staged {
     /// What this node would choose for a release that has none yet.
     pub(super) fn key_for(&self, name: &Name) -> Key {
         let [high, low] = [0, 1].map(|half| u128::from(self.keys.hash_one((name, half))));
-        (high << 64 | low).to_le_bytes()
+        super::keeping::dated((high << 64 | low).to_le_bytes())
     }
 
     pub(super) fn with<T>(&self, name: &Name, work: impl FnOnce(&mut Release) -> T) -> T {

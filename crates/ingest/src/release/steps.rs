@@ -1,21 +1,20 @@
 //! The steps that one node takes in a comparison, each on as many threads as it has cores.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tessera_difference::{Gather, Hasher, Part, Post, Read, SealedPart, Search, Wanted, Watch, scopes};
+use tessera_difference::{Gather, Hasher, Part, Post, Read, SealedPart, Search, Sums, Wanted, Watch};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
-use tessera_rdf::PackedChunk;
 use tokio::sync::{mpsc, oneshot};
 
-use super::messages::{Stored, Task, Written};
+use super::messages::{Task, Written};
 use super::room::{memory_bytes, on_own_thread};
-use super::transfers::{HeadChunks, Place, Transfers, ended};
+use super::transfers::{HeadChunks, Place, Transfers};
 use crate::sieve::{Found, Pass, Sieve};
 
 /// A node with fewer files gives each chunk other partners, or a few nodes would get all its further copies.
@@ -38,12 +37,12 @@ pub(super) struct Follower {
 
 impl Follower {
     /// One more than cores, since they wait for the disk.
-    fn threads(&self) -> usize {
+    pub fn threads(&self) -> usize {
         self.transfers.uploads.node.config.workers + 1
     }
 
     /// Has each of some threads `work` on the `items` that no other has taken, and waits for what they have sent.
-    async fn on_threads<I: Send + 'static, T: Send + 'static>(
+    pub async fn on_threads<I: Send + 'static, T: Send + 'static>(
         self: &Arc<Self>,
         items: Vec<I>,
         work: impl Fn(&Self, &mut dyn Iterator<Item = I>) -> io::Result<T> + Send + Sync + 'static,
@@ -62,7 +61,7 @@ impl Follower {
         self.transfers.finish().await.map(|()| done)
     }
 
-    fn post(&self) -> impl Post {
+    pub fn post(&self) -> impl Post {
         |to, message, entries: &_| self.transfers.post(to, message, entries)
     }
 
@@ -106,60 +105,6 @@ impl Follower {
         left.map(|it| it.seal(&hasher)).transpose()
     }
 
-    /// Reads its files, if it has not yet, and then the leader's tasks. Gives the chunks that must wait for their parts, with their scopes.
-    pub async fn read(self: &Arc<Self>, watch: Watch) -> Result<Vec<(Stored, BTreeSet<u64>)>, Error> {
-        *self.watch.lock() = watch.into();
-        let files = std::mem::take(&mut *self.files.lock());
-        let own = self.on_threads(files, |this, files| {
-            for (part, _) in files {
-                let read = this.transfers.share.read_new(part, &this.post())?;
-                this.read.lock().push((read, None));
-            }
-            Ok(())
-        });
-        own.await?;
-        failpoint("release-while-reading");
-        let read = self.on_threads(vec![(); self.threads()], |this, _| {
-            let mut waiting = Vec::new();
-            loop {
-                let (wish, task) = oneshot::channel();
-                this.wishes.send(wish).map_err(|_| ended())?;
-                let Some(task) = task.blocking_recv().map_err(|_| ended())? else { return Ok(waiting) };
-                this.read_task(task, &mut waiting)?;
-            }
-        });
-        Ok(read.await?.concat())
-    }
-
-    fn read_task(
-        &self,
-        Task { chunks, is_part }: Task,
-        waiting: &mut Vec<(Stored, BTreeSet<u64>)>,
-    ) -> io::Result<()> {
-        let (transfers, watch) = (&self.transfers, self.watch.lock().clone());
-        let head = RefCell::new(HeadChunks::new(transfers));
-        let mut take = |read: io::Result<(Stored, bytes::Bytes)>| {
-            let (stored @ (chunk, age), bytes) = read?;
-            let packed = PackedChunk::decode(&bytes).map_err(io::Error::other)?;
-            if !is_part {
-                let scopes = scopes(&packed).ok_or_else(|| io::Error::other("a chunk makes no sense"))?;
-                let known = chunk.part.is_none().then(|| (chunk.file, scopes.clone()));
-                transfers.uploads.staged.scopes.lock().extend(known);
-                if !scopes.is_empty() {
-                    waiting.push((stored, scopes));
-                    return Ok(None);
-                }
-            }
-            head.borrow_mut().push(transfers, stored, &bytes).map(|()| Some((packed, age)))
-        };
-        let (packed, again) = (transfers.read(chunks).filter_map(|it| take(it).transpose()), |number| {
-            head.borrow().get(transfers, number)
-        });
-        let read = transfers.share.read_old(packed, again, &watch.held, &self.post())?;
-        self.read.lock().push((read, Some(head.into_inner())));
-        Ok(())
-    }
-
     pub async fn pair(self: &Arc<Self>) -> Result<(), Error> {
         let pair = self.on_threads(vec![()], |this, _| {
             this.transfers.share.pair(&this.post(), || this.transfers.may_go_on())
@@ -175,14 +120,15 @@ impl Follower {
 
     pub async fn pick(self: &Arc<Self>, keeps_own: bool) -> Result<(), Error> {
         let read = std::mem::take(&mut *self.read.lock());
+        self.transfers.uploads.staged.kept.drop_unused(&self.transfers.origin);
         let pick = self.on_threads(read, move |this, parts| {
             let (transfers, watch, number) =
                 (&this.transfers, this.watch.lock().clone(), fastrand::u16(..).into());
             let mut of_files = Gather::new(|chunk| {
-                transfers.write(&chunk, this.homes(keeps_own, number), |it| &mut it.chunks)
+                transfers.write(&chunk, this.homes(keeps_own, number), |it| &mut it.chunks).map(drop)
             });
             let mut aside =
-                Gather::new(|chunk| transfers.write(&chunk, Place::default(), |it| &mut it.aside));
+                Gather::new(|chunk| transfers.write(&chunk, Place::default(), |it| &mut it.aside).map(drop));
             for (read, head) in parts {
                 let holders = || {
                     head.iter()
@@ -191,8 +137,9 @@ impl Follower {
                         .collect()
                 };
                 // A chunk with the blank nodes of two parts of the head would make them one part for good.
-                let mut of_head =
-                    Gather::new(|chunk| transfers.write(&chunk, (holders(), None), |it| &mut it.chunks));
+                let mut of_head = Gather::new(|chunk| {
+                    transfers.write(&chunk, (holders(), None), |it| &mut it.chunks).map(drop)
+                });
                 let mut keep = |rows| match head {
                     Some(_) => of_head.push(rows),
                     None => watch
@@ -205,26 +152,37 @@ impl Follower {
                 let node = &transfers.uploads.node;
                 let mut search = (is_searched && watch.concerns(head.is_some()))
                     .then(|| Search::new(&node.config.data, memory_bytes(node)));
-                let take = |rows| match &mut search {
+                let mut take = |rows| match &mut search {
                     Some(search) => search.push_picked(rows, &watch),
                     None => keep(rows),
                 };
-                let again = |number| {
-                    head.as_ref().expect("only the head's chunks are asked for").get(transfers, number)
-                };
-                transfers.share.pick(&read, again, &this.post(), take)?;
+                let post = this.post();
+                let mut picking = transfers.share.picking(&read, &post);
+                match &head {
+                    Some(head) => transfers.pick_from_head((&mut picking, head), take)?,
+                    None => {
+                        while let Some(order) = transfers.may_go_on().and_then(|()| picking.next_order())? {
+                            take(picking.accept(picking.carry_out(&order)?)?)?;
+                        }
+                    }
+                }
+                picking.finish()?;
                 search.map_or(Ok(()), |it| it.finish_picked(&watch, |rows| aside.push(rows), keep))?;
                 of_head.cut()?;
             }
             aside.cut().and_then(|()| of_files.cut())
         });
-        pick.await.map(|_| failpoint("release-after-picking"))
+        pick.await?;
+        self.transfers.offer_help();
+        failpoint("release-after-picking");
+        Ok(())
     }
 
     pub async fn finish(self: &Arc<Self>) -> Result<Written, Error> {
         let finish = self.on_threads(vec![()], |this, _| {
-            let mut gather =
-                Gather::new(|chunk| this.transfers.write(&chunk, Place::default(), |it| &mut it.chunks));
+            let mut gather = Gather::new(|chunk| {
+                this.transfers.write(&chunk, Place::default(), |it| &mut it.chunks).map(drop)
+            });
             let tally = this.transfers.share.finish(|rows| gather.push(rows))?;
             gather.cut().map(|()| tally)
         });
@@ -233,21 +191,49 @@ impl Follower {
 
     pub async fn write_all(self: &Arc<Self>, keeps_own: bool) -> Result<Written, Error> {
         let files = Vec::from_iter((0..).zip(std::mem::take(&mut *self.files.lock())));
+        let is_alone = files.len() == 1;
         let write = self.on_threads(files, move |this, files| {
             let file = Cell::new(0);
             let mut gather = Gather::new(|chunk| {
-                this.transfers.write(&chunk, this.homes(keeps_own, file.get()), |it| &mut it.chunks)
+                this.transfers.write(&chunk, this.homes(keeps_own, file.get()), |it| &mut it.chunks).map(drop)
             });
             for (number, (part, _)) in files {
+                let is_large = part.rows() >= super::dealing::TASK_ROWS_MIN;
+                if part.has_large_chunks() && (is_large || is_alone) {
+                    this.write_as_staged(&part, this.homes(keeps_own, number))?;
+                    continue;
+                }
                 file.set(number);
                 part.chunks().try_for_each(|chunk| gather.push(chunk?))?;
                 // Its last rows would join it to the next file's part.
-                if part.rows() >= super::dealing::TASK_ROWS_MIN {
+                if is_large {
                     gather.cut()?;
                 }
             }
             gather.cut()
         });
         write.await.map(|_| std::mem::take(&mut *self.transfers.written.lock()))
+    }
+
+    /// The sums that staging has made are then those of the stored chunks, so the next night need not read these.
+    fn write_as_staged(&self, part: &SealedPart, place: Place) -> io::Result<()> {
+        let (transfers, mut chunks, mut scopes) = (&self.transfers, Vec::new(), Some(BTreeSet::new()));
+        for chunk in part.chunks() {
+            let chunk = chunk?;
+            if chunk.triples.is_empty() {
+                scopes = None;
+                continue;
+            }
+            let (label, found) = transfers.write(&chunk, place.clone(), |it| &mut it.chunks)?;
+            chunks.push((label.id, (label.checksums.whole, chunk.triples.len() as u64)));
+            scopes = scopes.zip(found).map(|(all, found)| &all | &found);
+        }
+        let (uploads, scopes) = (&transfers.uploads, scopes.filter(|_| transfers.check_room().is_ok()));
+        if let Some(scopes) = scopes
+            && let Ok(sums) = Sums::of_release(part, &uploads.node.config.data)
+        {
+            uploads.keep_sums(&transfers.origin, sums.into(), &chunks, scopes);
+        }
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! What fails elsewhere is an [`Error`] inside the `io::Error`. Any other is the fault of this node's disk.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, NewChunk, NewFile, NodeId};
+use tessera_catalog::{Catalog, Label, NewChunk, NewFile, NodeId};
 use tessera_consensus::addressee;
 use tessera_difference::{Entry, Message, Share, scopes, wire};
 use tessera_failpoints::failpoint;
@@ -27,6 +27,8 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Name;
+use super::assisting::Helpers;
+use super::keeping::Origin;
 use super::messages::{Effort, Entries, Open, SILENCE_MAX, Stored, Written};
 use super::room::memory_bytes;
 use crate::Uploads;
@@ -43,6 +45,8 @@ pub(super) type Place = (Vec<NodeId>, Option<u64>);
 pub(super) struct Transfers {
     pub uploads: Arc<Uploads>,
     pub open: Open,
+    pub origin: Origin,
+    pub helpers: Arc<Helpers>,
     pub share: Arc<Share>,
     pub written: Arc<Mutex<Written>>,
     pub effort: Arc<Mutex<Effort>>,
@@ -60,6 +64,8 @@ pub(super) struct Transfers {
 /// The chunks of the head that one task has read. Those that came from other nodes are kept, so that they come only once.
 pub(super) struct HeadChunks {
     pub stored: Vec<Stored>,
+    /// Their sums were kept, so they have not been read yet.
+    pub is_unread: bool,
     fetched: BTreeMap<usize, Extent>,
     file: Scratch,
 }
@@ -68,6 +74,7 @@ pub(super) struct HeadChunks {
 pub(super) struct Inbox {
     name: Name,
     share: Arc<Share>,
+    pub helpers: Arc<Helpers>,
     /// It is held while a message is taken, so a repeat is not answered before the first is in.
     received: Mutex<HashSet<(u32, u64)>>,
 }
@@ -101,7 +108,10 @@ impl Inbox {
 impl Transfers {
     pub fn new(uploads: Arc<Uploads>, catalog: &Catalog, open: Open) -> Self {
         let other = |node: &NodeId| (addressee(catalog, *node), Semaphore::new(MESSAGES_AT_ONCE).into());
+        let (name, purge) = (open.name.clone(), catalog.inputs.last_purge().version);
         Self {
+            origin: Origin { name, key: open.plan.key, comparison: open.comparison, purge },
+            helpers: Arc::default(),
             share: Share::new(open.plan, open.number, &uploads.node.config.data, memory_bytes(&uploads.node))
                 .into(),
             written: Arc::default(),
@@ -120,7 +130,13 @@ impl Transfers {
     }
 
     pub fn inbox(&self) -> Arc<Inbox> {
-        Inbox { name: self.open.name.clone(), share: self.share.clone(), received: Mutex::default() }.into()
+        Inbox {
+            name: self.open.name.clone(),
+            share: self.share.clone(),
+            helpers: self.helpers.clone(),
+            received: Mutex::default(),
+        }
+        .into()
     }
 
     pub fn check_room(&self) -> io::Result<()> {
@@ -130,6 +146,7 @@ impl Transfers {
     /// What the leader is told of an `error` in a step.
     pub fn blame(&self, error: io::Error) -> Error {
         error.downcast().unwrap_or_else(|error| {
+            self.uploads.staged.kept.drop_used(&self.origin);
             self.uploads.give_up_files(&self.open.name, &error);
             Error::unavailable(error)
         })
@@ -214,6 +231,11 @@ impl Transfers {
         })
     }
 
+    pub fn read_one(&self, chunk: Stored) -> io::Result<PackedChunk> {
+        PackedChunk::decode(&self.read(vec![chunk]).next().expect("one was asked for")?.1)
+            .map_err(io::Error::other)
+    }
+
     pub fn holders(&self, (chunk, _): &Stored) -> Vec<NodeId> {
         self.uploads
             .node
@@ -230,13 +252,13 @@ impl Transfers {
         !self.holders(stored).contains(&self.own())
     }
 
-    /// Adds a `chunk` to one of the `lists`. See [`Places::file`] for where it lies.
+    /// Adds a `chunk` to one of the `lists`. See [`Places::file`] for where it lies. Gives its label, and its scopes.
     pub fn write(
         &self,
         chunk: &Chunk,
         (wanted, turn): Place,
         lists: fn(&mut Written) -> &mut [Vec<NewChunk>; 2],
-    ) -> io::Result<()> {
+    ) -> io::Result<(Label, Option<BTreeSet<u64>>)> {
         let places = self
             .places
             .get_or_init(|| Places::new(&self.uploads.node.consensus.local(), self.open.first_chunk));
@@ -246,17 +268,18 @@ impl Transfers {
             true => PackedChunk::decode(&content).ok().and_then(|it| scopes(&it)),
             false => Some(Default::default()),
         };
-        self.uploads.staged.scopes.lock().extend(found.map(|it| (id, it)));
+        self.uploads.staged.scopes.lock().extend(found.clone().map(|it| (id, it)));
         self.effort.lock().written += content.len() as u64;
         let (deletes, triples) = (chunk.changes().any(|it| it.0 != Action::Add), chunk.triples.len() as u64);
-        let (uploads, written) = (self.uploads.clone(), self.written.clone());
+        let (uploads, written, label) = (self.uploads.clone(), self.written.clone(), label_of(id, &content));
         self.begin(&self.writes, async move {
-            let mut file = NewFile { label: label_of(id, &content), holders: Vec::new() };
+            let mut file = NewFile { label, holders: Vec::new() };
             uploads.complete_copies(&mut file, content).await.map_err(io::Error::other)?;
             failpoint("upload-after-chunk");
             lists(&mut written.lock())[usize::from(deletes)].push(NewChunk { file, triples });
             Ok(())
-        })
+        })?;
+        Ok((label, found))
     }
 }
 
@@ -264,14 +287,18 @@ impl HeadChunks {
     pub fn new(transfers: &Transfers) -> Self {
         Self {
             stored: Vec::new(),
+            is_unread: false,
             fetched: BTreeMap::new(),
             file: Scratch::new(&transfers.uploads.node.config.data),
         }
     }
 
+    pub fn unread(transfers: &Transfers, stored: Vec<Stored>) -> Self {
+        Self { stored, is_unread: true, ..Self::new(transfers) }
+    }
+
     pub fn push(&mut self, transfers: &Transfers, stored: Stored, bytes: &[u8]) -> io::Result<()> {
         if transfers.is_far(&stored) {
-            transfers.check_room()?;
             self.fetched.insert(self.stored.len(), self.file.append(bytes)?);
         }
         self.stored.push(stored);
@@ -280,16 +307,9 @@ impl HeadChunks {
 
     /// The one with this `number`, again.
     pub fn get(&self, transfers: &Transfers, number: usize) -> io::Result<PackedChunk> {
-        let bytes = match self.fetched.get(&number) {
-            Some(extent) => {
-                let mut bytes = Vec::new();
-                transfers
-                    .may_go_on()
-                    .and_then(|()| self.file.read_onto(*extent, &mut bytes))
-                    .map(|()| bytes.into())?
-            }
-            None => transfers.read(vec![self.stored[number]]).next().expect("one was asked for")?.1,
-        };
+        let Some(extent) = self.fetched.get(&number) else { return transfers.read_one(self.stored[number]) };
+        let mut bytes = Vec::new();
+        transfers.may_go_on().and_then(|()| self.file.read_onto(*extent, &mut bytes))?;
         PackedChunk::decode(&bytes).map_err(io::Error::other)
     }
 }
