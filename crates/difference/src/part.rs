@@ -234,7 +234,11 @@ impl SealedPart {
     }
 
     pub(crate) fn open(&self, chunk: usize) -> io::Result<Opened> {
-        spool::read(&self.read(self.chunks[chunk].text)?)
+        spool::read(&self.text(chunk)?)
+    }
+
+    pub(crate) fn text(&self, chunk: usize) -> io::Result<Vec<u8>> {
+        self.read(self.chunks[chunk].text)
     }
 
     fn read<T: bytemuck::Pod>(&self, extent: Extent) -> io::Result<Vec<T>> {

@@ -3,20 +3,14 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tessera_rdf::{Chunk, PackedChunk};
+use tessera_rdf::{Chunk, Operation, PackedChunk, PackedTriples, Terms};
 
 use crate::bits::Bits;
 use crate::outbox::Outbox;
-use crate::select::Opened;
+use crate::select::{Opened, chunk_with, unpack_some};
 use crate::shapes::NO_NODE;
 use crate::share::as_deletions;
-use crate::{Message, Post, Read, Share, Wanted};
-
-/// What a term means for the rows that have it. The first two are said of a subject, and count only in a row without blank nodes.
-const SUSPECT_IF_PLAIN: u8 = 1;
-const PICKED_IF_PLAIN: u8 = 2;
-const BLANK: u8 = 4;
-const PICKED: u8 = 8;
+use crate::{Message, Post, Read, Share, Wanted, spool};
 
 /// Which rows of one chunk are wanted, by the positions of their terms.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,24 +36,30 @@ pub struct Picked {
 impl Order {
     /// For a chunk of the head.
     pub fn carry_out(&self, chunk: PackedChunk) -> io::Result<Picked> {
-        self.take_from(&Opened::new(chunk)?)
+        self.take_from(&chunk.triples, &chunk.operations, |used| unpack_some(&chunk.terms, used))
     }
 
-    /// Most rows are ruled out by two look-ups, and the terms are gone through once for both kinds of rows.
-    fn take_from(&self, chunk: &Opened) -> io::Result<Picked> {
-        let mut roles = vec![if self.has_all { PICKED_IF_PLAIN } else { 0 }; self.term_count];
-        self.suspects.iter().for_each(|at| roles[*at as usize] = SUSPECT_IF_PLAIN);
-        self.nodes.iter().for_each(|at| roles[at] = BLANK);
-        self.picked.iter().for_each(|at| roles[*at as usize] = BLANK | PICKED);
-        let (mut are_suspects, role) = (Vec::new(), |at: u32| roles.get(at as usize).copied().unwrap_or(0));
-        let all = chunk.select(|[subject, _, object]| {
-            let both = role(subject) | role(object) & (BLANK | PICKED);
-            let is_taken = (both & PICKED != 0) | (both.wrapping_sub(1) < PICKED_IF_PLAIN);
-            if is_taken {
-                are_suspects.push(both == SUSPECT_IF_PLAIN);
-            }
+    /// The `terms` are gone through once for both kinds of rows.
+    fn take_from(
+        &self,
+        triples: &PackedTriples,
+        operations: &[Operation],
+        terms: impl FnOnce(&Bits) -> Option<Terms>,
+    ) -> io::Result<Picked> {
+        let mut picked = Bits(vec![0; self.term_count.div_ceil(64)]);
+        self.picked.iter().for_each(|at| _ = picked.insert(*at as usize));
+        let mut subjects = if self.has_all { Bits(vec![u64::MAX; picked.0.len()]) } else { picked.clone() };
+        self.suspects.iter().for_each(|at| _ = subjects.insert(*at as usize));
+        let mut rows = triples.naming(self.term_count, [&subjects.0, &picked.0]).map_err(io::Error::other)?;
+        let mut are_suspects = Vec::with_capacity(rows.len());
+        rows.retain(|(_, [subject, _, object])| {
+            let has_end = |set: &Bits| set.has(*subject as usize) | set.has(*object as usize);
+            let is_plain = !has_end(&self.nodes);
+            let is_taken = is_plain | has_end(&picked);
+            are_suspects.extend(is_taken.then_some(is_plain && !self.has_all));
             is_taken
-        })?;
+        });
+        let all = chunk_with(&rows, operations, terms)?;
         let (suspects, rows) = match [true, false].map(|it| are_suspects.contains(&it)) {
             [false, _] => (Chunk::default(), all),
             [true, false] => (all, Chunk::default()),
@@ -133,7 +133,8 @@ impl<P: Post> Picking<'_, P> {
 
     /// For a part of the release, which has its text.
     pub fn carry_out(&self, order: &Order) -> io::Result<Picked> {
-        order.take_from(&self.read.part.open(order.number)?)
+        let (terms, triples, operations) = spool::read_packed(&self.read.part.text(order.number)?)?;
+        order.take_from(&triples, &operations, |used| Some(terms.some(&used.0)))
     }
 
     /// Gives what a chunk has for the result, which may be nothing.

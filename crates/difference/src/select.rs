@@ -3,7 +3,7 @@
 use std::io;
 
 use tessera_rdf::packing::{Alphabet, PackedTerm, PackedTerms, Record};
-use tessera_rdf::{Chunk, Operation, PackedChunk, Terms};
+use tessera_rdf::{Action, Chunk, NumberedRow, Operation, PackedChunk, Terms};
 
 use crate::bits::Bits;
 
@@ -35,30 +35,42 @@ impl Opened {
 
     /// The rows that are `wanted`, which is asked about each in turn.
     pub fn select(&self, mut wanted: impl FnMut([u32; 3]) -> bool) -> io::Result<Chunk> {
-        let (mut triples, mut operations) = (Vec::new(), Vec::new());
-        for (action, graph, rows) in self.rows.changes() {
-            let before = triples.len();
-            for &row in rows {
-                if wanted(row) {
-                    triples.push(row);
-                }
+        let rows = Vec::from_iter((0..).zip(self.rows.triples.iter().copied()).filter(|it| wanted(it.1)));
+        chunk_with(&rows, &self.rows.operations, |used| match self.rows.terms.is_empty() {
+            true => unpack_some(&self.terms, used),
+            false => {
+                let mut terms = Terms::default();
+                used.iter().for_each(|position| terms.push(self.rows.terms.get(position)));
+                Some(terms)
             }
-            let count = (triples.len() - before) as u32;
-            operations.extend((count > 0).then_some(Operation { action, graph, triples: count }));
-        }
-        let graphs = operations.iter_mut().flat_map(|operation| &mut operation.graph);
-        let (used, mut is_used) =
-            (Vec::from_iter(triples.as_flattened_mut().iter_mut().chain(graphs)), Bits::default());
-        used.iter().for_each(|position| _ = is_used.insert(**position as usize));
-        let mut terms = Terms::default();
-        match self.rows.terms.is_empty() {
-            true => terms = unpack_some(&self.terms, &is_used).ok_or_else(lacking)?,
-            false => is_used.iter().for_each(|position| terms.push(self.rows.terms.get(position))),
-        }
-        let ranks = is_used.ranks();
-        used.into_iter().for_each(|position| *position = ranks.of(*position));
-        Ok(Chunk { terms, triples, operations, position: 0 })
+        })
     }
+}
+
+/// Some `rows` of a chunk with these `operations`, given its `terms` at some positions.
+pub(crate) fn chunk_with(
+    mut rows: &[NumberedRow],
+    operations: &[Operation],
+    terms: impl FnOnce(&Bits) -> Option<Terms>,
+) -> io::Result<Chunk> {
+    let (mut triples, mut end) = (Vec::from_iter(rows.iter().map(|it| it.1)), 0);
+    let plain =
+        operations.is_empty().then_some(Operation { action: Action::Add, graph: None, triples: u32::MAX });
+    let operations = operations.iter().copied().chain(plain).filter_map(|operation| {
+        end += operation.triples;
+        let own = rows.split_off(..rows.partition_point(|it| it.0 < end))?;
+        (!own.is_empty()).then_some(Operation { triples: own.len() as u32, ..operation })
+    });
+    let mut operations = Vec::from_iter(operations);
+    let graphs = operations.iter_mut().flat_map(|operation| &mut operation.graph);
+    let (used, mut is_used) =
+        (Vec::from_iter(triples.as_flattened_mut().iter_mut().chain(graphs)), Bits::default());
+    used.iter().for_each(|position| _ = is_used.insert(**position as usize));
+    let terms =
+        terms(&is_used).filter(|it| rows.is_empty() && it.len() == is_used.count()).ok_or_else(lacking)?;
+    let ranks = is_used.ranks();
+    used.into_iter().for_each(|position| *position = ranks.of(*position));
+    Ok(Chunk { terms, triples, operations, position: 0 })
 }
 
 /// A term's head has two bytes at least.
@@ -72,18 +84,14 @@ pub(crate) fn unpack_some(all: &PackedTerms, wanted: &Bits) -> Option<Terms> {
     let mut some = PackedTerms { frames: frames.clone(), ..PackedTerms::default() };
     let (mut heads, mut bodies, mut next) = (&heads[..], [0, 0], 0);
     for position in wanted.iter() {
-        for at in std::mem::replace(&mut next, position + 1)..=position {
-            let record = Record::read(&mut heads)?;
-            let is_text = usize::from(record.alphabet == Alphabet::Text);
-            if at == position {
-                let rest = [codes, text][is_text].get(bodies[is_text]..);
-                some.push(
-                    record.frame,
-                    &PackedTerm { record, rest: rest.filter(|it| it.len() >= record.body_bytes())? },
-                );
-            }
-            bodies[is_text] += record.body_bytes();
-        }
+        let skipped = Record::skip_heads(&mut heads, position - std::mem::replace(&mut next, position + 1))?;
+        bodies = [0, 1].map(|it| bodies[it] + skipped[it]);
+        let record = Record::read(&mut heads)?;
+        let is_text = usize::from(record.alphabet == Alphabet::Text);
+        let rest =
+            [codes, text][is_text].get(bodies[is_text]..).filter(|it| it.len() >= record.body_bytes())?;
+        some.push(record.frame, &PackedTerm { record, rest });
+        bodies[is_text] += record.body_bytes();
     }
     let mut terms = Terms::default();
     some.for_each_text(|_, text| terms.push(text)).map(|()| terms)

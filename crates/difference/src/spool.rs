@@ -3,7 +3,7 @@
 use std::io;
 
 use tessera_rdf::packing::FrontCoded;
-use tessera_rdf::{Chunk, PackedTriples};
+use tessera_rdf::{Chunk, Operation, PackedTriples};
 
 use crate::select::Opened;
 
@@ -13,9 +13,12 @@ pub(crate) fn write(chunk: Chunk) -> io::Result<Vec<u8>> {
     postcard::to_extend(&(terms, triples, chunk.operations), room).map_err(io::Error::other)
 }
 
+pub(crate) fn read_packed(bytes: &[u8]) -> io::Result<(FrontCoded, PackedTriples, Vec<Operation>)> {
+    postcard::from_bytes(bytes).map_err(io::Error::other)
+}
+
 pub(crate) fn read(bytes: &[u8]) -> io::Result<Opened> {
-    let (terms, triples, operations): (FrontCoded, PackedTriples, _) =
-        postcard::from_bytes(bytes).map_err(io::Error::other)?;
+    let (terms, triples, operations) = read_packed(bytes)?;
     let terms = terms.terms();
     let triples = triples.read(terms.len()).map_err(io::Error::other)?;
     Ok(Opened::of(Chunk { terms, triples, operations, position: 0 }))
@@ -35,4 +38,13 @@ fn any_terms_are_read_back() {
     }
     let chunk = builder.finish();
     assert!(read(&write(chunk.clone()).unwrap()).unwrap().whole().unwrap().iter().eq(chunk.iter()));
+    for rarity in [1, 3, 50, 2000] {
+        let wanted = crate::bits::Bits::of_flags(&Vec::from_iter(
+            chunk.terms.iter().map(|_| random.u32(..rarity) == 0),
+        ));
+        let stored = crate::select::unpack_some(&chunk.clone().pack(true).terms, &wanted).unwrap();
+        for some in [FrontCoded::new(&chunk.terms).some(&wanted.0), stored] {
+            assert!(some.iter().eq(wanted.iter().map(|at| chunk.terms.get(at))));
+        }
+    }
 }

@@ -46,7 +46,7 @@ use reader::TERM_BYTES_MAX;
 
 pub use band::{Band, Standing};
 pub use budget::{Budget, Room};
-pub use chunk::{Chunk, Corrupt, PackedChunk, PackedTriples};
+pub use chunk::{Chunk, Corrupt, NumberedRow, PackedChunk, PackedTriples};
 pub use chunk_builder::ChunkBuilder;
 pub use compression::Compression;
 pub use document::{LeftOut, Parse};

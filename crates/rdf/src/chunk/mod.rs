@@ -5,6 +5,7 @@
 
 mod earlier;
 mod graphs;
+mod naming;
 mod packed;
 mod sections;
 mod sent;
@@ -13,7 +14,7 @@ mod triples;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::sent::{SentChunk, room_bytes};
-pub use self::{packed::PackedChunk, triples::PackedTriples};
+pub use self::{naming::NumberedRow, packed::PackedChunk, triples::PackedTriples};
 use crate::{Action, Kind, Operation, Terms, packing::PackedTerms};
 
 const FORMAT_VERSION: u32 = 3;

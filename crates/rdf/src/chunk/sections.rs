@@ -53,6 +53,14 @@ impl<B: AsRef<[u8]>> Section<B> {
         Ok(content)
     }
 
+    /// The same, without a copy of what is plain.
+    pub fn unpacked(&self) -> Result<Cow<'_, [u8]>, Corrupt> {
+        match self.stored.as_ref() {
+            plain if self.coding == PLAIN && plain.len() == self.content_bytes => Ok(plain.into()),
+            _ => self.content().map(Cow::from),
+        }
+    }
+
     pub fn owned(&self) -> Section<serde_bytes::ByteBuf> {
         Section {
             coding: self.coding,

@@ -9,17 +9,18 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::naming::{NumberedRow, has};
 use super::{Corrupt, check, sections::Section};
 
 /// A lower byte says how far the position lies before the first that has not appeared.
-const REPEATED: u8 = 126;
-const FAR: u8 = 127;
+pub(super) const REPEATED: u8 = 126;
+pub(super) const FAR: u8 = 127;
 /// This byte and the higher ones are places in the cache.
-const CACHED: u8 = 128;
+pub(super) const CACHED: u8 = 128;
 /// The subject of one in so many triples is also saved by itself.
 const SAMPLE_STRIDE: usize = 256;
 
-fn place_in_cache(position: u32) -> u8 {
+pub(super) fn place_in_cache(position: u32) -> u8 {
     CACHED | (position.wrapping_mul(0x9e37_79b1) >> 25) as u8
 }
 
@@ -100,11 +101,20 @@ impl PackedTriples {
         })
     }
 
+    /// Only the rows with one of some subjects or of some objects, whose positions are the `wanted` bits. If those are few, this is much quicker.
+    pub fn naming(&self, term_count: usize, wanted: [&[u64]; 2]) -> Result<Vec<NumberedRow>, Corrupt> {
+        if let Form::Saved { section, .. } = &self.form {
+            return Columns::new(&section.unpacked()?, self.count)?.naming(term_count, wanted);
+        }
+        let rows = (0..).zip(self.read(term_count)?);
+        Ok(rows.filter(|(_, row)| has(wanted[0], row[0]) || has(wanted[1], row[2])).collect())
+    }
+
     /// As in [`Chunk::triples`](super::Chunk::triples), for a chunk with so many terms.
     pub fn read(&self, term_count: usize) -> Result<Vec<[u32; 3]>, Corrupt> {
         match &self.form {
             Form::Saved { section, sample } => {
-                let triples = read(&section.content()?, self.count, term_count)?;
+                let triples = Columns::new(&section.unpacked()?, self.count)?.read(term_count)?;
                 let sampled = triples.iter().step_by(SAMPLE_STRIDE).map(|triple| &triple[0]);
                 check(sampled.eq(sample), "its sample does not match its triples").map(|()| triples)
             }
@@ -122,31 +132,69 @@ fn read_narrow(bytes: &[u8], width: usize, index: usize) -> u32 {
         & u32::MAX >> (32 - 8 * width)
 }
 
-fn read(content: &[u8], count: usize, term_count: usize) -> Result<Vec<[u32; 3]>, Corrupt> {
-    let (columns, far) = content.split_at_checked(3 * count).ok_or(Corrupt("triples are missing"))?;
-    let far = Vec::from_iter(read_planes(far));
-    let far_count = columns.iter().filter(|&&code| code == FAR).count();
-    check(far_count == far.len(), "its triples do not match their far positions")?;
-    // For each column, what each byte stands for, unless that is a distance.
-    let mut meanings = [[0; 256]; 3];
-    let (mut fresh, mut taken, mut triples) = (0_u64, 0, vec![[0; 3]; count]);
-    let [a, b, c] = [0, 1, 2].map(|column| &columns[column * count..][..count]);
-    for (((triple, &a), &b), &c) in triples.iter_mut().zip(a).zip(b).zip(c) {
-        for (column, code) in [a, b, c].into_iter().enumerate() {
-            let meanings = &mut meanings[column];
+/// The codes of some triples, and as many far positions as those ask for.
+pub(super) struct Columns<'a> {
+    pub codes: [&'a [u8]; 3],
+    far: Vec<u32>,
+}
+
+pub(super) struct Reader<'a> {
+    /// For each column, what each byte stands for, unless that is a distance.
+    pub meanings: [[u32; 256]; 3],
+    /// The first position that has not appeared.
+    pub fresh: u64,
+    /// Those that are yet to come.
+    pub far: &'a [u32],
+}
+
+impl<'a> Columns<'a> {
+    fn new(content: &'a [u8], count: usize) -> Result<Self, Corrupt> {
+        let (columns, far) = content.split_at_checked(3 * count).ok_or(Corrupt("triples are missing"))?;
+        let far = Vec::from_iter(read_planes(far));
+        // Sums of bytes are taken many at once.
+        let fars_among = |codes: &[u8]| {
+            usize::from(codes.iter().map(|code| u8::from(*code == FAR)).fold(0, u8::wrapping_add))
+        };
+        let far_count: usize = columns.chunks(128).map(fars_among).sum();
+        check(far_count == far.len(), "its triples do not match their far positions")?;
+        Ok(Self { codes: [0, 1, 2].map(|column| &columns[column * count..][..count]), far })
+    }
+
+    pub fn reader(&self) -> Reader<'_> {
+        Reader { meanings: [[0; 256]; 3], fresh: 0, far: &self.far }
+    }
+
+    fn read(&self, term_count: usize) -> Result<Vec<[u32; 3]>, Corrupt> {
+        let (mut reader, [a, b, c]) = (self.reader(), self.codes);
+        let mut triples = vec![[0; 3]; a.len()];
+        for (((triple, &a), &b), &c) in triples.iter_mut().zip(a).zip(b).zip(c) {
+            *triple = reader.next([a, b, c]);
+        }
+        reader.finish(term_count).map(|()| triples)
+    }
+}
+
+impl Reader<'_> {
+    #[inline(always)]
+    pub fn next(&mut self, codes: [u8; 3]) -> [u32; 3] {
+        let mut triple = [0; 3];
+        for (column, code) in codes.into_iter().enumerate() {
+            let meanings = &mut self.meanings[column];
             if code == FAR {
-                (meanings[usize::from(FAR)], meanings[usize::from(place_in_cache(far[taken]))]) =
-                    (far[taken], far[taken]);
-                taken += 1;
+                let far = *self.far.split_off_first().expect("they were counted");
+                (meanings[usize::from(FAR)], meanings[usize::from(place_in_cache(far))]) = (far, far);
             }
-            let near = (fresh as u32).wrapping_sub(code.into());
+            let near = (self.fresh as u32).wrapping_sub(code.into());
             let position = select_unpredictable(code < REPEATED, near, meanings[usize::from(code)]);
             (triple[column], meanings[usize::from(REPEATED)]) = (position, position);
-            fresh = fresh.max(u64::from(position) + 1);
+            self.fresh = self.fresh.max(u64::from(position) + 1);
         }
+        triple
     }
-    check(fresh <= term_count as u64, "a triple names a term that it lacks")?;
-    Ok(triples)
+
+    pub fn finish(&self, term_count: usize) -> Result<(), Corrupt> {
+        check(self.fresh <= term_count as u64, "a triple names a term that it lacks")
+    }
 }
 
 /// The planes of the subjects that [`PackedTriples::subjects`] gives.

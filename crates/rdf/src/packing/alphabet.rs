@@ -278,6 +278,27 @@ impl Record {
         packed.split_off(..bytes).map(drop)
     }
 
+    /// Passes over so many that lie apart from their bodies. Gives the length of those that are codes, and of those that are text.
+    #[inline]
+    pub fn skip_heads(heads: &mut &[u8], count: usize) -> Option<[usize; 2]> {
+        let (mut all, mut text) = (0, 0);
+        for _ in 0..count {
+            // Whether a count is long cannot be guessed, so nothing branches on that.
+            let (alphabet, bytes) = match **heads {
+                [..0x80, head, more, ..] if (usize::from(head) & LONG < LONG) | (more < 0x80) => {
+                    let (alphabet, is_long) = (usize::from(head >> 5), usize::from(head) & LONG == LONG);
+                    let letters = (usize::from(head) & LONG) + usize::from(is_long) * usize::from(more);
+                    *heads = &heads[2 + usize::from(is_long)..];
+                    (alphabet, (letters * BITS[alphabet]).div_ceil(8))
+                }
+                _ => Self::read(heads).map(|it| (it.alphabet as usize, it.body_bytes()))?,
+            };
+            all += bytes;
+            text += usize::from(alphabet == Text as usize) * bytes;
+        }
+        Some([all - text, text])
+    }
+
     /// How long the packed body is.
     #[inline]
     pub fn body_bytes(self) -> usize {

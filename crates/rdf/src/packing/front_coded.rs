@@ -1,4 +1,4 @@
-//! Terms that are written once and read once, at a few nanoseconds each. They cannot be read one by one.
+//! Terms that are written once and read once, at a few nanoseconds each. They cannot be read one by one, but a few are [quickly found](FrontCoded::some).
 //!
 //! A term begins and ends much like the last one of its *kind*, which is a hash of its namespace or its datatype. So it is written as that
 //! kind, the lengths of what it shares at either end, and what lies between.
@@ -93,6 +93,39 @@ impl FrontCoded {
     /// About how much room it takes.
     pub fn bytes(&self) -> usize {
         self.heads.len() + self.bodies.len() + size_of_val(&*self.long_bodies)
+    }
+
+    /// Those at the positions whose bits are `wanted`.
+    ///
+    /// A term that shares with its model all that a later one needs of it can be left out. So this goes back through the heads, with how much
+    /// of the start and of the end is still needed of each kind, and then unpacks only the few that have some of that.
+    pub fn some(&self, wanted: &[u64]) -> Terms {
+        let (mut few, mut are_wanted, mut bodies) = (Self::default(), Vec::new(), Vec::new());
+        let (mut needs, mut end, mut long_bodies) =
+            ([[0_u8; 2]; 256], self.bodies.len(), self.long_bodies.iter());
+        for (number, heads) in self.heads.as_chunks().0.chunks(64).enumerate().rev() {
+            let wanted = wanted.get(number).copied().unwrap_or(0);
+            for (at, head @ &[kind, before, after, body]) in heads.iter().enumerate().rev() {
+                let body =
+                    if body == LONG { *long_bodies.next_back().expect("it was listed") } else { body.into() };
+                let (need, is_wanted) = (&mut needs[usize::from(kind)], wanted >> at & 1 == 1);
+                end -= body;
+                if is_wanted | (need[0] > before) | (need[1] > after) {
+                    *need = [before, after];
+                    bodies.push((head, end..end + body));
+                    are_wanted.push(is_wanted);
+                }
+            }
+        }
+        for (head, body) in bodies.into_iter().rev() {
+            few.heads.extend(head);
+            few.long_bodies.extend((head[3] == LONG).then_some(body.len()));
+            few.text_bytes += usize::from(head[1]) + body.len() + usize::from(head[2]);
+            few.bodies.extend_from_slice(&self.bodies[body]);
+        }
+        let mut some = Terms::default();
+        few.terms().iter().zip(are_wanted.into_iter().rev()).filter(|it| it.1).for_each(|it| some.push(it.0));
+        some
     }
 
     /// The terms. It must be as it was made.
