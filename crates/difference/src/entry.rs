@@ -65,14 +65,19 @@ pub(crate) fn kept_sum(subject: u128, sum: u128) -> KeptSum {
     *all.to_le_bytes().first_chunk().expect("it has 16")
 }
 
+/// Above the bits that count it has the key.
+#[inline]
+pub(crate) fn sum_in(kept: KeptSum) -> u128 {
+    let [low, high] =
+        [0, kept.len() - 8].map(|at| u64::from_le_bytes(*kept[at..].first_chunk().expect("it has 14")));
+    u128::from(high >> 16) << 64 | u128::from(low)
+}
+
 impl Entry {
-    /// It is [short](Self::shortened).
+    /// For the subject of a `kept` sum, with another `sum`. It is [short](Self::shortened).
     #[inline]
-    pub(crate) fn of_subject(kept: KeptSum, negates: bool, place: u64) -> Self {
-        let mut bytes = [0; 16];
-        bytes[..kept.len()].copy_from_slice(&kept);
-        let all = u128::from_le_bytes(bytes);
-        let sum = if negates { all.wrapping_neg() } else { all } & SUM_MASK;
+    pub(crate) fn of_subject(kept: KeptSum, sum: u128, place: u64) -> Self {
+        let (all, sum) = (sum_in(kept), sum & SUM_MASK);
         Self {
             key: ((all >> SUM_BITS) as u64) << KEY_SHIFT,
             value: sum as u64,

@@ -20,9 +20,10 @@ pub struct Hashed {
     pub(crate) text: Vec<u8>,
     pub(crate) term_count: usize,
     pub(crate) row_count: usize,
-    /// The positions of the subjects of the rows without blank nodes, and the sum of each.
+    /// The positions of the subjects that are not blank, and the sum of the rows of each that have no blank node.
     pub(crate) subjects: Bits,
     pub(crate) sums: Vec<KeptSum>,
+    pub(crate) has_plain_rows: bool,
     /// The positions of the blank nodes.
     pub(crate) nodes: Bits,
     pub(crate) blank: BlankRows,
@@ -38,6 +39,8 @@ pub(crate) struct BlankRows {
     pub deleted: Vec<u32>,
     /// The nodes whose structures are paired with no other.
     pub held: Vec<u32>,
+    /// The nodes that hang from a subject, each with some bits of its hash and its position among the subjects.
+    pub anchors: Vec<[u32; 3]>,
     pub batch: u32,
     /// If it has been [settled](Self::settle): the root of each node within the chunk, and the structures whose rows it no longer has.
     pub roots: Vec<u32>,
@@ -137,6 +140,10 @@ impl Hasher {
                     } else {
                         blank.rows.push(Row::new(ends, hash));
                         blank.rows.truncate(before + usize::from(!is_plain));
+                        blank.anchors.push([ends[1], 0, subject]);
+                        blank
+                            .anchors
+                            .truncate(blank.anchors.len() - usize::from(is_plain | (ends[0] != NO_NODE)));
                     }
                     let label =
                         |sum, at: usize| folded_product(sum ^ secrets[at], both[at].1 ^ (hash >> 64) as u64);
@@ -151,11 +158,27 @@ impl Hasher {
                 }
             });
         }
+        let has_plain_rows = is_subject.contains(&true);
+        blank.anchors.iter().for_each(|it| is_subject[it[2] as usize] = true);
         let (subjects, mut kept) = (Bits::of_flags(&is_subject), Vec::new());
         kept.reserve(subjects.count());
         subjects.iter().for_each(|at| kept.push(kept_sum(terms[at], sums[at])));
+        let ranks = subjects.ranks();
+        for [_, hash, subject] in &mut blank.anchors {
+            (*hash, *subject) = (terms[*subject as usize] as u32, ranks.of(*subject));
+        }
         let blank = BlankRows { labels, batch: age.batch, ..blank };
-        Ok(Hashed { rows, text: Vec::new(), term_count, row_count, subjects, sums: kept, nodes, blank })
+        Ok(Hashed {
+            rows,
+            text: Vec::new(),
+            term_count,
+            row_count,
+            subjects,
+            sums: kept,
+            has_plain_rows,
+            nodes,
+            blank,
+        })
     }
 }
 

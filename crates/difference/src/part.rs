@@ -10,7 +10,7 @@ use tessera_spill::{Extent, Scratch};
 use crate::bits::Bits;
 use crate::entry::KeptSum;
 use crate::select::Opened;
-use crate::shapes::Shape;
+use crate::shapes::{NO_NODE, Shape};
 use crate::structures::{Found, Structures};
 use crate::{Hashed, Hasher, spool, steps};
 
@@ -28,8 +28,8 @@ pub struct SealedPart {
     pub(crate) chunks: Vec<Kept>,
     /// For each chunk, the root of each of its blank nodes.
     roots: Vec<Extent>,
-    /// Lists of shapes, each with their roots.
-    pub(crate) shapes: Vec<[Extent; 2]>,
+    /// Lists of shapes, each with their roots and [anchors](crate::asking). The first are those of the chunks.
+    pub(crate) shapes: Vec<[Extent; 3]>,
     pub(crate) node_count: usize,
     pub(crate) oversized: u64,
     /// The roots of the structures that pair with no other.
@@ -86,13 +86,14 @@ impl Nodes {
 }
 
 /// Some structures of a part.
-pub(crate) struct Shapes(Vec<KeptShape>, Vec<u8>);
+pub(crate) struct Shapes(Vec<KeptShape>, [Vec<u8>; 2]);
 
 impl Shapes {
-    /// Each with its root.
+    /// Each with its root, and its anchor or [`NO_NODE`].
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = (KeptShape, u32)> {
-        self.0.iter().copied().zip(steps::read(&self.1))
+    pub fn iter(&self) -> impl Iterator<Item = (KeptShape, u32, u32)> {
+        let (roots, mut anchors) = (steps::read(&self.1[0]), steps::read(&self.1[1]));
+        self.0.iter().zip(roots).map(move |(shape, root)| (*shape, root, anchors.next().unwrap_or(NO_NODE)))
     }
 }
 
@@ -143,10 +144,11 @@ impl Part {
                 *held = roots;
                 Ok(())
             }
-            Found::Shapes(shapes) => {
+            Found::Shapes(shapes, anchors) => {
                 let kept = file.append(&Vec::from_iter(shapes.iter().map(KeptShape::of)))?;
-                file.append(&steps::write(shapes.iter().map(|it| it.root)))
-                    .map(|it| all_shapes.push([kept, it]))
+                let roots = file.append(&steps::write(shapes.iter().map(|it| it.root)))?;
+                file.append(&steps::write(anchors.iter().copied()))
+                    .map(|it| all_shapes.push([kept, roots, it]))
             }
         })?;
         Ok(sealed)
@@ -191,22 +193,24 @@ impl SealedPart {
         self.chunks.len() as u64 <= 1 + self.file.bytes() / LARGE_CHUNK_BYTES
     }
 
-    /// A copy in `folder`, which may also be without its entries.
-    pub(crate) fn without_text(&self, folder: &Path, has_entries: bool) -> io::Result<Self> {
+    /// A copy in `folder`.
+    pub(crate) fn without_text(&self, folder: &Path) -> io::Result<Self> {
         let mut file = Scratch::new(folder);
-        let mut copy = |extent: Extent, is_wanted: bool| match is_wanted {
-            true => file.append(&self.read::<u8>(extent)?),
-            false => file.append::<u8>(&[]),
-        };
+        let (text, mut copy) =
+            (file.append::<u8>(&[])?, |extent: Extent| file.append(&self.read::<u8>(extent)?));
         let (mut chunks, mut roots, mut shapes) = (Vec::new(), Vec::new(), Vec::new());
         for (it, of_nodes) in self.chunks.iter().zip(&self.roots) {
-            let (text, subjects, sums) =
-                (copy(it.text, false)?, copy(it.subjects, has_entries)?, copy(it.sums, has_entries)?);
-            chunks.push(Kept { text, subjects, sums, nodes: copy(it.nodes, true)?, ..*it });
-            roots.push(copy(*of_nodes, true)?);
+            chunks.push(Kept {
+                text,
+                subjects: copy(it.subjects)?,
+                sums: copy(it.sums)?,
+                nodes: copy(it.nodes)?,
+                ..*it
+            });
+            roots.push(copy(*of_nodes)?);
         }
-        for [kept, of_shapes] in self.shapes.iter().filter(|_| has_entries) {
-            shapes.push([copy(*kept, true)?, copy(*of_shapes, true)?]);
+        for [kept, of_shapes, anchors] in &self.shapes {
+            shapes.push([copy(*kept)?, copy(*of_shapes)?, copy(*anchors)?]);
         }
         Ok(Self { file, chunks, roots, shapes, held: Bits::default(), ..*self })
     }
@@ -230,7 +234,8 @@ impl SealedPart {
     }
 
     pub(crate) fn shapes(&self, list: usize) -> io::Result<Shapes> {
-        Ok(Shapes(self.read(self.shapes[list][0])?, self.read(self.shapes[list][1])?))
+        let [kept, roots, anchors] = self.shapes[list];
+        Ok(Shapes(self.read(kept)?, [self.read(roots)?, self.read(anchors)?]))
     }
 
     pub(crate) fn open(&self, chunk: usize) -> io::Result<Opened> {

@@ -76,7 +76,7 @@ impl Order {
     }
 }
 
-/// Step 3 for one part. Each of its [orders](Self::next_order) is to be carried out and [accepted](Self::accept), in any order.
+/// Step 5 for one part. Each of its [orders](Self::next_order) is to be carried out and [accepted](Self::accept), in any order.
 pub struct Picking<'a, P> {
     share: &'a Share,
     read: &'a Read,
@@ -97,7 +97,7 @@ impl Share {
 impl<P: Post> Picking<'_, P> {
     /// For the next chunk that has any rows to give.
     pub fn next_order(&mut self) -> io::Result<Option<Order>> {
-        let (share, Read { part, chunks, first_root, gone }) = (self.share, self.read);
+        let (share, Read { part, chunks, first_root, since, .. }) = (self.share, self.read);
         let (marks, is_whole, first_place) =
             (share.marks.read(), share.plan.wanted == Wanted::Whole, share.first_place());
         while let Some(&(first, age)) = chunks.get(self.next) {
@@ -110,7 +110,7 @@ impl<P: Post> Picking<'_, P> {
                 if differs && self.seen.insert(root as usize) {
                     tally.unpicked = tally.unpicked.wrapping_sub(place + 1);
                 }
-                if differs != keeps_equal && !gone.has(root as usize) {
+                if differs != keeps_equal && !since.gone.has(root as usize) {
                     picked.push(position as u32);
                 }
             }

@@ -156,7 +156,7 @@ impl Search {
         let (mut part, mut counts) = (self.part.seal(&self.hasher)?, HashMap::<u64, usize>::new());
         let mut roots = std::mem::take(&mut part.held);
         for number in 0..part.shapes.len() {
-            for (shape, root) in part.shapes(number)?.iter() {
+            for (shape, root, _) in part.shapes(number)?.iter() {
                 let key = Entry::of_structure(shape.hash(), false, 0).key;
                 let Some(most) = shapes.get(&key) else { continue };
                 let count = counts.entry(key).or_default();

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
@@ -15,7 +14,7 @@ use crate::entry::PLACE_BITS;
 use crate::outbox::Outbox;
 use crate::range::Range;
 use crate::tally::sum_of;
-use crate::{Age, Entry, Hasher, SealedPart, Since, Sums, Tally, spool};
+use crate::{Age, Entry, Hasher, Tally, spool};
 
 /// What all who take part in one comparison agree on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -50,16 +49,6 @@ pub enum Message {
 pub trait Post: Fn(u32, Message, &[Entry]) -> io::Result<()> {}
 
 impl<F: Fn(u32, Message, &[Entry]) -> io::Result<()>> Post for F {}
-
-/// A part whose entries have been sent.
-pub struct Read {
-    pub(crate) part: Arc<SealedPart>,
-    /// For each chunk, the place of its first term.
-    pub(crate) chunks: Vec<(u64, Age)>,
-    pub(crate) first_root: u64,
-    /// The roots of the structures that have no entry, where [all others](Wanted::Whole) may be picked.
-    pub(crate) gone: Bits,
-}
 
 /// All that one node has of a comparison.
 pub struct Share {
@@ -107,7 +96,7 @@ impl Share {
     }
 
     /// The first of so many new places.
-    fn take_places(&self, count: usize) -> io::Result<u64> {
+    pub(crate) fn take_places(&self, count: usize) -> io::Result<u64> {
         let taken = self.places_taken.fetch_add(count as u64, Relaxed);
         if taken + count as u64 > self.places_for_each_node() {
             return Err(io::Error::other("one node has too large a share of the two releases"));
@@ -132,58 +121,14 @@ impl Share {
         Ok(())
     }
 
-    /// Step 1, for a part of the release.
-    pub fn read_new(&self, part: Arc<SealedPart>, post: &impl Post) -> io::Result<Read> {
-        let ages = vec![Age::NEW; part.chunks.len()];
-        let (chunks, first_root) = self.send((&part, &ages), None, post)?;
-        Ok(Read { part, chunks, first_root, gone: Bits::default() })
-    }
-
-    /// Step 1, for the `sums` of some chunks of the head that now have these `ages`. They are not needed afterwards.
-    pub fn read_old(&self, sums: &Sums, ages: &[Age], since: Since, post: &impl Post) -> io::Result<Read> {
-        assert_eq!(ages.len(), sums.part.chunks.len(), "an age for each chunk");
-        let (chunks, first_root) = self.send((&sums.part, ages), Some((sums, &since)), post)?;
-        let gone = if self.plan.wanted == Wanted::Whole { since.gone } else { Bits::default() };
-        Ok(Read { part: sums.part.without_text(&self.folder, false)?.into(), chunks, first_root, gone })
-    }
-
-    /// Gives the first places of the chunks of a `part`, and of its roots.
-    fn send(
+    /// Steps 2, 4 and 6, given whether it `will_narrow` next. It ends early if `may_go_on` fails.
+    pub fn pair(
         &self,
-        (part, ages): (&SealedPart, &[Age]),
-        old: Option<(&Sums, &Since)>,
+        will_narrow: bool,
         post: &impl Post,
-    ) -> io::Result<(Vec<(u64, Age)>, u64)> {
-        let (mut outbox, mut chunks, none) =
-            (Outbox::new(self, Message::Question, post), Vec::new(), Since::default());
-        let (negates, since) = old.map_or((false, &none), |(sums, since)| (sums.is_of_release, since));
-        for (number, (kept, age)) in part.chunks.iter().zip(ages).enumerate() {
-            let first = self.take_places(kept.term_count)?;
-            chunks.push((first, *age));
-            if self.plan.wanted == Wanted::Difference {
-                let (positions, sums) = part.subjects(number)?;
-                for (position, sum) in positions.iter().zip(sums) {
-                    outbox.ask(Entry::of_subject(sum, negates, first + position as u64))?;
-                }
-            }
-        }
-        let first_root = self.take_places(part.node_count)?;
-        for number in 0..part.shapes.len() {
-            for (shape, root) in part.shapes(number)?.iter().filter(|it| !since.gone.has(it.1 as usize)) {
-                let hash = if since.held.has(root as usize) { fastrand::u128(..) } else { shape.hash() };
-                outbox.ask(
-                    Entry::of_structure(hash, old.is_some(), first_root + u64::from(root)).shortened(),
-                )?;
-            }
-        }
-        outbox.tally.rows[usize::from(old.is_some())] = part.rows() + since.rows;
-        outbox.tally.oversized = part.oversized;
-        outbox.finish().map(|()| (chunks, first_root))
-    }
-
-    /// Steps 2 and 4. It ends early if `may_go_on` fails.
-    pub fn pair(&self, post: &impl Post, may_go_on: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        let next = Range::new(true, &self.folder, self.memory_bytes / 2);
+        may_go_on: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let next = Range::new(!will_narrow, &self.folder, self.memory_bytes / 2);
         let range = std::mem::replace(&mut *self.range.lock(), next);
         let (mut outbox, mut sorted, places) =
             (Outbox::new(self, Message::Answer, post), 0_u64, self.places_for_each_node());
@@ -222,7 +167,7 @@ impl Share {
         }
     }
 
-    /// Step 5. `take` gets the rest of the result.
+    /// Step 7. `take` gets the rest of the result.
     pub fn finish(&self, mut take: impl FnMut(Chunk) -> io::Result<()>) -> io::Result<Tally> {
         let (marks, (file, kept), mut tally) =
             (self.marks.read(), &*self.suspects.read(), *self.tally.lock());

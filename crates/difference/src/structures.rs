@@ -50,6 +50,7 @@ struct Waiting {
     names: Extent,
     /// For each settled structure, its least node in the chunk and its shape.
     settled: Extent,
+    anchors: Extent,
 }
 
 /// A row of a structure that spans chunks. A node's name is 64 bits of its label's hash, and 0 is none.
@@ -76,7 +77,8 @@ const SORTER_DIVISOR: usize = 8;
 pub(crate) enum Found<'a> {
     /// For each chunk in turn, the root of each node. That of a dead structure is [`NO_NODE`].
     Roots(&'a [u32]),
-    Shapes(&'a [Shape]),
+    /// For each chunk in turn, and then any others. Only the first have anchors.
+    Shapes(&'a [Shape], &'a [u32]),
     /// The roots of the structures that are held.
     Held(Bits),
 }
@@ -140,7 +142,14 @@ impl Structures {
             self.file.append::<[u64; 2]>(&names)?,
             self.file.append(&blank.settled)?,
         );
-        Ok(Waiting { nodes, batch: blank.batch, rows, names, settled })
+        Ok(Waiting {
+            nodes,
+            batch: blank.batch,
+            rows,
+            names,
+            settled,
+            anchors: self.file.append(&blank.anchors)?,
+        })
     }
 
     /// Comes after the last chunk. If a structure was settled too soon, all rows of its chunk are read `again`, by its number and age.
@@ -200,20 +209,36 @@ impl Structures {
                     .map(|it| Shape { root: all[it.root as usize], ..*it })
                     .filter(|it| counts(it.root)),
             );
-            take(Found::Shapes(&found))?;
+            let mut anchors = Vec::new();
+            self.file.read_onto(chunk.anchors, &mut anchors)?;
+            take(Found::Shapes(&found, &anchors_of(&found, &anchors, (chunk.nodes.start, all))))?;
         }
         let (rows_max, mut oversized) = (self.memory_bytes / ROW_BYTES, 0);
         drop((self.parents, self.file));
         for_whole_structures(spanning, rows_max, |found| match found {
-            Ok(rows) => take(Found::Shapes(&shapes_of_named(hasher, rows))),
+            Ok(rows) => take(Found::Shapes(&shapes_of_named(hasher, rows), &[])),
             Err(root) => {
                 oversized += 1;
-                take(Found::Shapes(&[Shape::unique(root)]))
+                take(Found::Shapes(&[Shape::unique(root)], &[]))
             }
         })?;
-        take(Found::Shapes(&Vec::from_iter(held.iter().map(|root| Shape::unique(root as u32)))))?;
+        take(Found::Shapes(&Vec::from_iter(held.iter().map(|root| Shape::unique(root as u32))), &[]))?;
         take(Found::Held(held)).map(|()| oversized)
     }
+}
+
+/// For some `shapes` within a chunk, given the number of its first node and the roots of all. Of several subjects the least hash wins, as it will next time.
+fn anchors_of(shapes: &[Shape], hanging: &[[u32; 3]], (first, roots): (usize, &[u32])) -> Vec<u32> {
+    let mut least = vec![(u32::MAX, NO_NODE); roots.len()];
+    for &[node, hash, subject] in hanging {
+        if let Some(least) = least.get_mut((roots[node as usize] as usize).wrapping_sub(first)) {
+            *least = (hash, subject).min(*least);
+        }
+    }
+    shapes
+        .iter()
+        .map(|it| least.get((it.root as usize).wrapping_sub(first)).map_or(NO_NODE, |it| it.1))
+        .collect()
 }
 
 /// Takes the `roots` from the nodes of dead rows and of deletions. Gives those of the structures that have come back since.

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ const GONE_BYTES: usize = 128;
 
 /// Of some chunks of a head that share no blank node with any earlier ones.
 pub struct Sums {
-    pub(crate) part: SealedPart,
+    pub(crate) part: Arc<SealedPart>,
     /// Its subjects' sums count positive, as they did when it was staged.
     pub(crate) is_of_release: bool,
     /// The ages of its chunks, if any of those deletes.
@@ -45,7 +46,7 @@ impl Sums {
     /// For a `part` of a release whose chunks are stored just as they are. It lies in `folder`.
     pub fn of_release(part: &SealedPart, folder: &Path) -> io::Result<Self> {
         Ok(Self {
-            part: part.without_text(folder, true)?,
+            part: part.without_text(folder)?.into(),
             is_of_release: true,
             ages: None,
             held: None.into(),
@@ -125,7 +126,7 @@ impl Share {
             ages.push(age);
         }
         let part = part.seal_with(&self.hasher, |_, number| Opened::new(again(number)?))?;
-        Ok(Sums { part, is_of_release: false, ages: deletes.then_some(ages), held: None.into() })
+        Ok(Sums { part: part.into(), is_of_release: false, ages: deletes.then_some(ages), held: None.into() })
     }
 
     /// Reads the `later` chunks of the parts of some `sums`, as [`Share::sum`] does. `None` unless all they do is to delete whole structures of those.
@@ -153,14 +154,14 @@ impl Share {
         let (mut found, mut since) =
             (HashMap::<KeptShape, u32>::new(), Since { rows: part.rows(), ..Since::default() });
         for number in 0..part.shapes.len() {
-            for (shape, _) in part.shapes(number)?.iter() {
+            for (shape, ..) in part.shapes(number)?.iter() {
                 if found.insert(shape, 0).is_some() || found.len() * GONE_BYTES > self.memory_bytes {
                     return Ok(None);
                 }
             }
         }
         for number in (0..sums.part.shapes.len()).filter(|_| part.rows() > 0) {
-            for (shape, root) in sums.part.shapes(number)?.iter() {
+            for (shape, root, _) in sums.part.shapes(number)?.iter() {
                 if let Some(count) = found.get_mut(&shape) {
                     *count += 1;
                     since.gone.insert(root as usize);
@@ -175,5 +176,5 @@ impl Share {
 fn push_stored(hasher: &Hasher, part: &mut Part, chunk: PackedChunk, age: Age) -> io::Result<bool> {
     let mut hashed = hasher.hash_stored(&Opened::new(chunk)?, age)?;
     hashed.blank.settle(hasher);
-    part.push(&hashed).map(|()| !hashed.sums.is_empty())
+    part.push(&hashed).map(|()| hashed.has_plain_rows)
 }

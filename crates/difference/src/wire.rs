@@ -64,7 +64,7 @@ fn any_entries_are_read_back() {
         if random.bool() {
             Entry::of_structure(hash, random.bool(), place)
         } else {
-            Entry::of_subject(crate::entry::kept_sum(hash, random.u128(..)), random.bool(), place)
+            Entry::of_subject(crate::entry::kept_sum(hash, random.u128(..)), random.u128(..), place)
         }
     };
     let whole = Vec::from_iter((0..1000).map(&mut entry));

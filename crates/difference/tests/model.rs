@@ -186,7 +186,12 @@ fn compare(
     }
     let (mut result, mut tally) = (Vec::new(), Tally::default());
     let mut gather = Gather::new(|chunk| Ok(chunk).map(|it| result.push(it)));
-    shares.iter().try_for_each(|share| share.pair(&post, || Ok(())))?;
+    if read.iter().any(|it| it.0.has_blank_nodes()) {
+        shares.iter().try_for_each(|share| share.pair(true, &post, || Ok(())))?;
+        read.iter().enumerate().try_for_each(|(number, it)| shares[number % nodes].narrow(&it.0, &post))?;
+        shares.iter().for_each(Share::end_narrowing);
+    }
+    shares.iter().try_for_each(|share| share.pair(false, &post, || Ok(())))?;
     for (number, (read, part)) in read.iter().enumerate() {
         let mut picking = shares[number % nodes].picking(read, &post);
         while let Some(order) = picking.next_order()? {
@@ -201,7 +206,7 @@ fn compare(
         picking.finish()?;
         gather.cut()?;
     }
-    shares.iter().try_for_each(|share| share.pair(&post, || Ok(())))?;
+    shares.iter().try_for_each(|share| share.pair(false, &post, || Ok(())))?;
     for share in &shares {
         tally.merge(share.finish(|rows| gather.push(rows))?);
     }
@@ -421,6 +426,24 @@ fn kept_sums_know_which_twin_has_gone_and_give_way_if_a_structure_goes_in_part_o
             compare((plan, 1 << 20), (&[vec![first.clone()], later].concat(), true), &[], "").unwrap();
         assert_eq!(USES.take(), [0, usize::from(is_of_use), usize::from(!is_of_use)]);
         assert_eq!(rows_that(Action::Delete, &batch), went.into_iter().collect());
+    }
+}
+
+#[test]
+fn the_structures_of_a_subject_have_entries_only_if_it_has_changed() {
+    let (random, mut head) = (&mut Rng::with_seed(8), Head::new());
+    for (night, entries) in [(0, 100 + 2 * (100 + 1000)), (1, 2 * 100 + 2 * (1 + 1 + 10) + 2)] {
+        let structure = |it: usize| {
+            let (label, value) =
+                (format!("_:tsrb{night:024}_{it}"), if it == 555 { 9999 * night } else { it });
+            [row(&format!("<e:{}>", it / 10), "<e:p>", &label), row(&label, "<e:q>", &format!("<e:{value}>"))]
+        };
+        let files = [vec![chunk_of(&Vec::from_iter((0..1000).flat_map(structure)))]];
+        let (batch, tally) =
+            compare((plan(Wanted::Difference, random), 1 << 20), (&head, true), &files, "").unwrap();
+        assert_eq!(tally.entries, entries, "night {night}");
+        head.push(batch);
+        assert_eq!(stored(&head).len(), 2000);
     }
 }
 

@@ -108,7 +108,8 @@ async fn take_steps(uploads: Arc<Uploads>, channel: Channel, open: Open) -> Opti
         match leader.channel.receiver.receive().await.ok()? {
             Step::Sift(pass) => leader.answer(effort, follower.sift(pass)).await?,
             Step::Read(watch) => leader.answer(effort, follower.read(watch)).await?,
-            Step::Pair => leader.answer(effort, follower.pair()).await?,
+            Step::Pair(will_narrow) => leader.answer(effort, follower.pair(will_narrow)).await?,
+            Step::Narrow => leader.answer(effort, follower.narrow()).await?,
             Step::Pick(keeps_own) => leader.answer(effort, follower.pick(keeps_own)).await?,
             Step::Finish => leader.answer(effort, follower.finish()).await?,
             Step::WriteAll(keeps_own) => leader.answer(effort, follower.write_all(keeps_own)).await?,

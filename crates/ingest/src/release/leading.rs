@@ -387,17 +387,22 @@ impl Comparison {
         }
         if !is_all_known {
             let tasks = Tasks::new(&catalog, nodes, std::mem::take(&mut single), &[]);
-            let found: Vec<Vec<Waiting>> = self.all_with(tasks, |_| Step::Read(Watch::default())).await?;
-            groups.extend(found.into_iter().flatten().map(group_of));
+            let found: Vec<(Vec<Waiting>, bool)> =
+                self.all_with(tasks, |_| Step::Read(Watch::default())).await?;
+            groups.extend(found.into_iter().flat_map(|it| it.0).map(group_of));
         }
         let (watch, tasks) = (
             recall.watch(&self.uploads, groups.iter().any(|it| !it.scopes.is_empty())).await?,
             Tasks::new(&catalog, nodes, single, &groups),
         );
-        self.all_with::<Vec<Waiting>>(tasks, |_| Step::Read(watch.clone())).await?;
-        self.all::<()>(|_| Step::Pair).await?;
+        let read: Vec<(Vec<Waiting>, bool)> = self.all_with(tasks, |_| Step::Read(watch.clone())).await?;
+        if read.iter().any(|it| it.1) {
+            self.all::<()>(|_| Step::Pair(true)).await?;
+            self.all::<()>(|_| Step::Narrow).await?;
+        }
+        self.all::<()>(|_| Step::Pair(false)).await?;
         self.all::<()>(Step::Pick).await?;
-        self.all::<()>(|_| Step::Pair).await?;
+        self.all::<()>(|_| Step::Pair(false)).await?;
         self.all(|_| Step::Finish).await
     }
 

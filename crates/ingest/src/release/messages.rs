@@ -67,9 +67,11 @@ pub(super) enum Step {
     /// One pass of the sieve over its files. Is answered with what that has found.
     Sift(std::sync::Arc<Pass>),
     /// Reads its files, and then [tasks](Task) for as long as it gets any. From now on it sets the watched structures aside.
-    /// Is answered with the chunks that it has left for their parts, and their scopes.
+    /// Is answered with the chunks that it has left for their parts, and with whether any that it has read has blank nodes.
     Read(Watch),
-    Pair,
+    /// The flag says whether `Narrow` follows.
+    Pair(bool),
+    Narrow,
     /// The flag says whether it is to keep a copy of the chunks of its files.
     Pick(bool),
     /// Is answered with [`Written`].
@@ -87,7 +89,8 @@ impl Step {
         match self {
             Self::Sift(..) => "sift",
             Self::Read(_) => "read",
-            Self::Pair => "pair",
+            Self::Pair(_) => "pair",
+            Self::Narrow => "narrow",
             Self::Pick(_) => "pick",
             Self::Finish => "finish",
             Self::WriteAll(_) => "write all",

@@ -1,4 +1,4 @@
-//! A node's first step in a comparison: it sends the entries of its files, and of its share of the head.
+//! A node's first steps in a comparison: it sends the entries of its files, and of its share of the head.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -23,7 +23,7 @@ type Summed = (Arc<Sums>, Since, HeadChunks);
 
 impl Follower {
     /// Reads its files, if it has not yet, and then the leader's tasks.
-    pub async fn read(self: &Arc<Self>, watch: Watch) -> Result<Vec<Waiting>, Error> {
+    pub async fn read(self: &Arc<Self>, watch: Watch) -> Result<(Vec<Waiting>, bool), Error> {
         *self.watch.lock() = watch.into();
         let files = std::mem::take(&mut *self.files.lock());
         let own = self.on_threads(files, |this, files| {
@@ -44,7 +44,21 @@ impl Follower {
                 this.read_task(task, &mut waiting)?;
             }
         });
-        Ok(read.await?.concat())
+        Ok((read.await?.concat(), self.read.lock().iter().any(|it| it.0.has_blank_nodes())))
+    }
+
+    pub async fn narrow(self: &Arc<Self>) -> Result<(), Error> {
+        let read = std::mem::take(&mut *self.read.lock());
+        let narrow = self.on_threads(read, |this, parts| {
+            for part in parts {
+                this.transfers
+                    .may_go_on()
+                    .and_then(|()| this.transfers.share.narrow(&part.0, &this.post()))?;
+                this.read.lock().push(part);
+            }
+            Ok(())
+        });
+        narrow.await.map(|_| self.transfers.share.end_narrowing())
     }
 
     fn read_task(&self, task: Task, waiting: &mut Vec<Waiting>) -> io::Result<()> {

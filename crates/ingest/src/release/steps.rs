@@ -105,9 +105,9 @@ impl Follower {
         left.map(|it| it.seal(&hasher)).transpose()
     }
 
-    pub async fn pair(self: &Arc<Self>) -> Result<(), Error> {
-        let pair = self.on_threads(vec![()], |this, _| {
-            this.transfers.share.pair(&this.post(), || this.transfers.may_go_on())
+    pub async fn pair(self: &Arc<Self>, will_narrow: bool) -> Result<(), Error> {
+        let pair = self.on_threads(vec![()], move |this, _| {
+            this.transfers.share.pair(will_narrow, &this.post(), || this.transfers.may_go_on())
         });
         pair.await.map(drop)
     }
@@ -119,7 +119,9 @@ impl Follower {
     }
 
     pub async fn pick(self: &Arc<Self>, keeps_own: bool) -> Result<(), Error> {
-        let read = std::mem::take(&mut *self.read.lock());
+        let mut read = std::mem::take(&mut *self.read.lock());
+        // Others can help only with the head, and only once they have done their own.
+        read.sort_by_key(|it| it.1.is_some());
         self.transfers.uploads.staged.kept.drop_unused(&self.transfers.origin);
         let pick = self.on_threads(read, move |this, parts| {
             let (transfers, watch, number) =
