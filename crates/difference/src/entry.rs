@@ -145,12 +145,12 @@ impl Entry {
         (u128::from(self.tail >> SPARE_SHIFT) << 64 | u128::from(self.value)) << (128 - SUM_BITS)
     }
 
-    /// Which of so many nodes pairs it.
+    /// In which of so many shares of the hashes it is.
     #[inline]
-    pub(crate) fn node(self, nodes: u32) -> u32 {
+    pub(crate) fn share(self, shares: usize) -> usize {
         // A node's entries must have even leading bits.
         let mixed = (self.key >> KEY_SHIFT).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        ((mixed * u64::from(nodes)) >> 32) as u32
+        ((mixed * shares as u64) >> 32) as usize
     }
 
     /// What the node that picks its rows can work out again. A structure is not hashed a second time.

@@ -1,6 +1,7 @@
 //! Gathers the entries of one thread into messages, and keeps its part of the [`Tally`].
 
 use std::io;
+use std::sync::Arc;
 
 use crate::tally::sum_of;
 use crate::{Entry, Message, Post, Share, Tally};
@@ -13,6 +14,7 @@ pub(crate) struct Outbox<'a, P> {
     share: &'a Share,
     post: &'a P,
     message: Message,
+    owners: Arc<[u32]>,
     /// By node.
     unsent: Vec<Vec<Entry>>,
     unsent_max: usize,
@@ -25,7 +27,15 @@ impl<'a, P: Post> Outbox<'a, P> {
         let fitting = share.memory_bytes / UNSENT_DIVISOR / size_of::<Entry>() / nodes;
         let (unsent, unsent_max) =
             (vec![Vec::new(); nodes], fitting.clamp(*MESSAGE_ENTRIES.start(), *MESSAGE_ENTRIES.end()));
-        Self { share, post, message, unsent, unsent_max, tally: Tally::default() }
+        Self {
+            share,
+            post,
+            message,
+            owners: share.owners.lock().clone(),
+            unsent,
+            unsent_max,
+            tally: Tally::default(),
+        }
     }
 
     #[inline]
@@ -38,7 +48,7 @@ impl<'a, P: Post> Outbox<'a, P> {
     /// Sends an `entry` to the node of its hash.
     #[inline]
     pub fn ask(&mut self, entry: Entry) -> io::Result<()> {
-        self.push(entry.node(self.share.plan.nodes), entry)
+        self.push(self.owners[entry.share(self.owners.len())], entry)
     }
 
     fn send(&mut self, node: u32) -> io::Result<()> {

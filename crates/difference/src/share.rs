@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
@@ -54,6 +55,8 @@ impl<F: Fn(u32, Message, &[Entry]) -> io::Result<()>> Post for F {}
 pub struct Share {
     pub(crate) plan: Plan,
     number: u32,
+    /// For each of some equal shares of the hashes, the node that pairs it.
+    pub(crate) owners: Mutex<Arc<[u32]>>,
     pub(crate) hasher: Hasher,
     pub(crate) folder: PathBuf,
     pub(crate) memory_bytes: usize,
@@ -76,6 +79,7 @@ impl Share {
         Self {
             plan,
             number,
+            owners: Mutex::new((0..plan.nodes).collect()),
             hasher: Hasher::new(plan.key),
             folder: folder.to_owned(),
             memory_bytes,
@@ -85,6 +89,13 @@ impl Share {
             suspects: (Scratch::new(folder), Vec::new()).into(),
             tally: Mutex::default(),
         }
+    }
+
+    /// Has each node pair so many `shares` of the hashes. All must be told the same, before they send anything.
+    pub fn divide(&self, shares: &[u8]) {
+        assert_eq!(shares.len(), self.plan.nodes as usize, "shares for each node");
+        let owners = (0..).zip(shares).flat_map(|(node, count)| std::iter::repeat_n(node, (*count).into()));
+        *self.owners.lock() = owners.collect();
     }
 
     fn places_for_each_node(&self) -> u64 {

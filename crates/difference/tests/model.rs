@@ -125,6 +125,8 @@ fn compare(
 ) -> io::Result<(Vec<Chunk>, Tally)> {
     let (folder, hasher, nodes) = (tempfile::tempdir()?, Hasher::new(plan.key), plan.nodes as usize);
     let shares = Vec::from_iter((0..plan.nodes).map(|it| Share::new(plan, it, folder.path(), memory_bytes)));
+    let uneven = Vec::from_iter(plan.key[..nodes].iter().map(|it| 1 + it % 5));
+    shares.iter().for_each(|it| it.divide(&uneven));
     let post = |node: u32, message, entries: &[Entry]| {
         let share = &shares[node as usize];
         match (fault, message) {

@@ -15,6 +15,9 @@ pub(super) const TASK_ROWS_MIN: u64 = 250_000;
 /// Chunks that need not be read together make about so many tasks for each node.
 const TASKS_FOR_A_NODE: u64 = 32;
 
+/// A node that is not slower than most pairs so many shares of the hashes. One with fewer than the second reads no chunks anew.
+const SHARES: (u8, u8) = (16, 6);
+
 /// The hashes of the scopes of the blank nodes in some chunks that have a file each. A node notes them for all that it writes or reads.
 pub(super) type KnownScopes = HashMap<FileId, BTreeSet<u64>>;
 
@@ -28,6 +31,8 @@ pub(super) struct Tasks {
     any: Vec<usize>,
     /// For each node, those for which it has sums.
     own: HashMap<NodeId, Vec<Task>>,
+    /// These get no others.
+    slow: Vec<NodeId>,
 }
 
 /// Some chunks that one thread must read together, and their scopes. Perhaps a node has offered their sums, under an id.
@@ -74,6 +79,14 @@ fn task_with_sums(groups: &[&Group]) -> Option<(NodeId, Task)> {
     is_later.then_some((node, Task { chunks, is_part: true, kept: Some((id, first.chunks.len())) }))
 }
 
+/// For nodes of these `speeds`. A slow one's falls faster than its speed, since it has other work that none can take from it.
+pub(super) fn shares(speeds: &[Option<f64>]) -> Vec<u8> {
+    let mut known = Vec::from_iter(speeds.iter().flatten().copied());
+    known.sort_by(f64::total_cmp);
+    let of = |speed: f64| (f64::from(SHARES.0) * (speed / known[known.len() / 2]).powi(2)).round() as u8;
+    speeds.iter().map(|it| it.map_or(SHARES.0, of).clamp(1, SHARES.0)).collect()
+}
+
 pub(super) fn rows_of(chunks: &[Stored]) -> u64 {
     chunks.iter().map(|it| it.0.triples).sum()
 }
@@ -98,9 +111,9 @@ fn joined(groups: impl IntoIterator<Item = Vec<Stored>>, rows_min: u64) -> Vec<V
 }
 
 impl Tasks {
-    /// For so many `nodes`. The `single` chunks are not known to have blank nodes. The `groups` make whole parts, and those with offers come first.
-    pub fn new(catalog: &Catalog, nodes: usize, single: Vec<Stored>, groups: &[Group]) -> Self {
-        let rows_min = TASK_ROWS_MIN.max(rows_of(&single) / (nodes as u64 * TASKS_FOR_A_NODE));
+    /// For some `nodes`, each with its [`shares`]. The `single` chunks are not known to have blank nodes. The `groups` make whole parts, and those with offers come first.
+    pub fn new(catalog: &Catalog, nodes: &[(NodeId, u8)], single: Vec<Stored>, groups: &[Group]) -> Self {
+        let rows_min = TASK_ROWS_MIN.max(rows_of(&single) / (nodes.len() as u64 * TASKS_FOR_A_NODE));
         let mut by_holders = BTreeMap::<_, Vec<_>>::new();
         for chunk in single {
             by_holders.entry(BTreeSet::from_iter(holders_of(catalog, &chunk))).or_default().push(vec![chunk]);
@@ -133,17 +146,28 @@ impl Tasks {
                 .filter(|it| 2 * it.1 > rows)
                 .for_each(|(node, _)| near.entry(node).or_default().push(position));
         }
-        Self { any: (0..all.len()).collect(), all: all.into_iter().map(Some).collect(), near, own }
+        let slow = nodes.iter().filter(|it| it.1 < SHARES.1).map(|it| it.0).collect();
+        Self { any: (0..all.len()).collect(), all: all.into_iter().map(Some).collect(), near, own, slow }
     }
 
     /// The next task for a `node`, unless all have been dealt.
     pub fn next_for(&mut self, node: NodeId) -> Option<Task> {
-        let Self { all, near, any, own } = self;
+        let Self { all, near, any, own, slow } = self;
+        let own = own.get_mut(&node).and_then(Vec::pop);
+        if own.is_some() || slow.contains(&node) {
+            return own;
+        }
         let mut last_of =
             |positions: &mut Vec<usize>| std::iter::from_fn(|| positions.pop()).find_map(|at| all[at].take());
-        own.get_mut(&node)
-            .and_then(Vec::pop)
-            .or_else(|| last_of(near.entry(node).or_default()))
-            .or_else(|| last_of(any))
+        last_of(near.entry(node).or_default()).or_else(|| last_of(any))
     }
+}
+
+#[test]
+fn only_a_node_that_is_known_to_be_slower_than_most_has_fewer_shares() {
+    assert_eq!(
+        shares(&[Some(9.0), Some(4.0), None, Some(2.0), Some(0.1), Some(4.0)]),
+        [16, 16, 16, 4, 1, 16]
+    );
+    assert_eq!((shares(&[None]), shares(&[Some(0.1)])), (vec![16], vec![16]));
 }

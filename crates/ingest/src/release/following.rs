@@ -107,7 +107,7 @@ async fn take_steps(uploads: Arc<Uploads>, channel: Channel, open: Open) -> Opti
     loop {
         match leader.channel.receiver.receive().await.ok()? {
             Step::Sift(pass) => leader.answer(effort, follower.sift(pass)).await?,
-            Step::Read(watch) => leader.answer(effort, follower.read(watch)).await?,
+            Step::Read(watch, shares) => leader.answer(effort, follower.read(watch, &shares)).await?,
             Step::Pair(will_narrow) => leader.answer(effort, follower.pair(will_narrow)).await?,
             Step::Narrow => leader.answer(effort, follower.narrow()).await?,
             Step::Pick(keeps_own) => leader.answer(effort, follower.pick(keeps_own)).await?,
@@ -149,6 +149,7 @@ fn open_with(
     if !open.nodes.iter().all(|node| catalog.is_up(*node)) {
         return Err(Error::unavailable("another node is down"));
     }
+    summary.speed = uploads.staged.helping.lock().speed();
     summary.scopes = {
         let mut known = uploads.staged.scopes.lock();
         known.retain(|file, _| catalog.files.recorded().contains_key(file));

@@ -11,13 +11,13 @@ use serde::de::DeserializeOwned;
 use tessera_api::HashedMasks;
 use tessera_catalog::{Batch, FileId, NewChunk, NodeId};
 use tessera_consensus::addressee;
-use tessera_difference::{Age, Plan, Tally, Wanted, Watch};
+use tessera_difference::{Age, Plan, Tally, Wanted};
 use tessera_node::{Error, Node};
 use tessera_peer::Channel;
 use tessera_rdf::Piece;
 use tokio::time::timeout;
 
-use super::dealing::{Group, KnownScopes, Tasks, rows_of, take_offers};
+use super::dealing::{Group, KnownScopes, Tasks, rows_of, shares, take_offers};
 use super::keeping::Offer;
 use super::locating::{About, helpers};
 use super::messages::{Answer, CHANNEL, Effort, Fault, Open, SILENCE_MAX, Step, Stored, Summary, Written};
@@ -61,6 +61,7 @@ struct Member {
     /// Of its files.
     rows: u64,
     offers: Vec<Offer>,
+    speed: Option<f64>,
     /// Whether it, or a node that it has called, has been silent while it was up.
     is_cut: bool,
 }
@@ -223,7 +224,7 @@ impl Comparison {
         let connect = |node: NodeId| async move {
             let to = addressee(&own.consensus.local(), node);
             let channel = own.persistently(node, || own.network.open(&to, CHANNEL)).await?;
-            Ok::<_, Error>(Member { node, channel, rows: 0, offers: Vec::new(), is_cut: false })
+            Ok::<_, Error>(Member { node, channel, rows: 0, offers: Vec::new(), speed: None, is_cut: false })
         };
         let rows = (head_rows + self.located.sent.rows) / nodes.len() as u64;
         let (members, mut ends) =
@@ -235,7 +236,12 @@ impl Comparison {
             let open = Open { comparison, leader, plan, nodes, number, name, files, rows, first_chunk };
             let (summary, effort): (Summary, _) = member.ask(own, &open, &Mutex::default()).await?;
             ends.push((began.elapsed().as_millis() as u64, node, effort));
-            self.members.push(Member { rows: summary.sent.rows, offers: summary.offers, ..member });
+            self.members.push(Member {
+                rows: summary.sent.rows,
+                offers: summary.offers,
+                speed: summary.speed,
+                ..member
+            });
             self.scopes.extend(summary.scopes);
             sent.add(summary.sent);
             distinct.merge(&summary.distinct);
@@ -371,7 +377,9 @@ impl Comparison {
     }
 
     async fn compare(&mut self, stored: &[Stored], recall: &mut Recall) -> Result<Vec<Written>, Error> {
-        let (catalog, nodes) = (self.uploads.node.consensus.local(), self.members.len());
+        let shares = shares(&Vec::from_iter(self.members.iter().map(|it| it.speed)));
+        let nodes = &Vec::from_iter(self.members.iter().map(|it| it.node).zip(shares.clone()));
+        let catalog = self.uploads.node.consensus.local();
         let offers = self.members.iter_mut().flat_map(|it| it.offers.drain(..).map(|offer| (it.node, offer)));
         let (others, mut groups) = take_offers(&catalog, stored, offers.collect());
         let (mut single, mut is_all_known) = (Vec::new(), true);
@@ -388,14 +396,15 @@ impl Comparison {
         if !is_all_known {
             let tasks = Tasks::new(&catalog, nodes, std::mem::take(&mut single), &[]);
             let found: Vec<(Vec<Waiting>, bool)> =
-                self.all_with(tasks, |_| Step::Read(Watch::default())).await?;
+                self.all_with(tasks, |_| Step::Read(Arc::default(), shares.clone())).await?;
             groups.extend(found.into_iter().flat_map(|it| it.0).map(group_of));
         }
         let (watch, tasks) = (
             recall.watch(&self.uploads, groups.iter().any(|it| !it.scopes.is_empty())).await?,
             Tasks::new(&catalog, nodes, single, &groups),
         );
-        let read: Vec<(Vec<Waiting>, bool)> = self.all_with(tasks, |_| Step::Read(watch.clone())).await?;
+        let read: Vec<(Vec<Waiting>, bool)> =
+            self.all_with(tasks, |_| Step::Read(watch.clone(), shares.clone())).await?;
         if read.iter().any(|it| it.1) {
             self.all::<()>(|_| Step::Pair(true)).await?;
             self.all::<()>(|_| Step::Narrow).await?;

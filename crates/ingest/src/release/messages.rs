@@ -47,6 +47,8 @@ pub(super) struct Summary {
     pub found: Found,
     pub scopes: KnownScopes,
     pub offers: Vec<Offer>,
+    /// At which it has last staged.
+    pub speed: Option<f64>,
 }
 
 /// A chunk of the head.
@@ -68,7 +70,8 @@ pub(super) enum Step {
     Sift(std::sync::Arc<Pass>),
     /// Reads its files, and then [tasks](Task) for as long as it gets any. From now on it sets the watched structures aside.
     /// Is answered with the chunks that it has left for their parts, and with whether any that it has read has blank nodes.
-    Read(Watch),
+    /// It has each node's [shares](super::dealing::shares) of the hashes.
+    Read(std::sync::Arc<Watch>, Vec<u8>),
     /// The flag says whether `Narrow` follows.
     Pair(bool),
     Narrow,
@@ -88,7 +91,7 @@ impl Step {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Sift(..) => "sift",
-            Self::Read(_) => "read",
+            Self::Read(..) => "read",
             Self::Pair(_) => "pair",
             Self::Narrow => "narrow",
             Self::Pick(_) => "pick",

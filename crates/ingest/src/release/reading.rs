@@ -23,8 +23,13 @@ type Summed = (Arc<Sums>, Since, HeadChunks);
 
 impl Follower {
     /// Reads its files, if it has not yet, and then the leader's tasks.
-    pub async fn read(self: &Arc<Self>, watch: Watch) -> Result<(Vec<Waiting>, bool), Error> {
-        *self.watch.lock() = watch.into();
+    pub async fn read(
+        self: &Arc<Self>,
+        watch: Arc<Watch>,
+        shares: &[u8],
+    ) -> Result<(Vec<Waiting>, bool), Error> {
+        *self.watch.lock() = watch;
+        self.transfers.share.divide(shares);
         let files = std::mem::take(&mut *self.files.lock());
         let own = self.on_threads(files, |this, files| {
             for (part, _) in files {

@@ -48,11 +48,11 @@ impl Recall {
     }
 
     /// No edit is read for a head that `has_blank_nodes` nowhere.
-    pub async fn watch(&self, uploads: &Uploads, has_blank_nodes: bool) -> Result<Watch, Error> {
-        Ok(self.memory.watch(match self.last_reset.filter(|_| has_blank_nodes) {
+    pub async fn watch(&self, uploads: &Uploads, has_blank_nodes: bool) -> Result<Arc<Watch>, Error> {
+        Ok(Arc::new(self.memory.watch(match self.last_reset.filter(|_| has_blank_nodes) {
             Some(after) => edited_labels(uploads, &self.catalog, after, Some(&self.graph), None).await?,
             None => Labels::default(),
-        }))
+        })))
     }
 
     /// Adds to the release's `chunks` what becomes of those that the nodes have set `aside`. Gives what its record is to remember.
