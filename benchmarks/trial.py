@@ -174,9 +174,15 @@ class Machine:
             # A release's files are spread over the nodes that are named, and this machine's are to stay here.
             own = self.addresses[self.options.index] if self.node.poll() is None else self.urls
             subprocess.run([self.options.binary, "ingest", *release, *files, "--url", own], check=True)
+        else:
+            # A night adds a few of the triples that it deletes, so the closure depends on which is saved last.
+            for ending in (".nt.zst", ".rdfp.zst"):
+                for file in files:
+                    if file.name.endswith(ending):
+                        self.client("ingest", str(file))
+                if ending == ".nt.zst" and night:
+                    self.barrier.wait()
         for file in files:
-            if not self.options.dump:
-                self.client("ingest", str(file))
             file.unlink()
 
     def version(self) -> int:

@@ -72,7 +72,7 @@ The first versions took 1,475 s, and 1,321 with 0.5. These ran one after the oth
 The median machine alone is busy for about the 60 s that are allowed. In each round another is last, often at a third of the others' speed, so moving work between rounds would not have found it.
 
 All 30 answers after the base and all 46 after night 3 were right in both releases. The first closures had the same size, and the last differed by 222 facts of 29 billion.
-A night's additions and deletions [have some triples in common](the-rest-of-a-night.md#not-built), and 48 senders race, which would explain that. It was not checked.
+A night's additions and deletions [have some triples in common](the-rest-of-a-night.md#not-built), and 48 senders race, which [explains that](bugs/two-closures-differ-by-222-facts.md): there are 4,545 such triples, of three facts each.
 
 ## Queries
 None of 1,252,800 small queries beside the dumps and 187,200 beside the patches failed or was wrong. A machine asks 300 a minute. The 99th percentile of those was over a second in 406 of 4,176 minutes, and in 64 of 624.

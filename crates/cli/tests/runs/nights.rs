@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tessera_api::RunState;
-use tessera_generate::{Graph, Hard};
+use tessera_generate::{Graph, Hard, Part};
 use tessera_testkit::cluster::{Cluster, wait_until};
 
 use crate::{Site, TESSERA, TRIPLES, sorted_lines};
@@ -178,4 +178,58 @@ fn a_cluster_with_a_secret_reasons_over_encrypted_links() {
     }
     let expected = sorted_lines(&cluster.tessera(&["reference", "--canonical", &input]));
     assert!(sorted_lines(&cluster.tessera(&["export", "--canonical"])) == expected);
+}
+
+/// Whoever sends a generated night must order its files, or two runs of a benchmark end with different closures.
+#[test]
+fn a_triple_that_a_night_adds_and_deletes_is_as_the_later_batch_leaves_it() {
+    let lines = |write: &dyn Fn(&mut Vec<u8>) -> std::io::Result<()>| {
+        let mut text = Vec::new();
+        write(&mut text).unwrap();
+        // A blank node belongs to its batch.
+        Vec::from_iter(
+            str::from_utf8(&text)
+                .unwrap()
+                .lines()
+                .filter(|it| !it.contains("_:"))
+                .map(|it| format!("{it}\n")),
+        )
+    };
+    let night_of = |seed| {
+        let graph = Graph::new(TRIPLES, seed).with_real_nights();
+        let added = lines(&|text| graph.write(1, Part::WHOLE, text));
+        let patch = lines(&|text| graph.write_deletions(1, Part::WHOLE, text));
+        patch.iter().any(|row| added.iter().any(|it| *it == row[2..])).then_some((graph, added, patch))
+    };
+    let (graph, added, patch) =
+        (0..20_000).find_map(night_of).expect("one night in some hundreds has such a triple");
+    let base = lines(&|text| graph.write(0, Part::WHOLE, text));
+    let is_left = |line: &&String| patch.iter().all(|row| row[2..] != **line);
+
+    let closures = [["added.nt", "deleted.rdfp"], ["deleted.rdfp", "added.nt"]].map(|order| {
+        let site = Site::start(1);
+        let file = |name| site.directory().join(name).display().to_string();
+        let still_added = added.iter().filter(|it| order[1] == "added.nt" || is_left(it));
+        let left = Vec::from_iter(base.iter().filter(is_left).chain(still_added).cloned());
+        for (name, lines) in
+            [("base.nt", &base), ("added.nt", &added), ("deleted.rdfp", &patch), ("left.nt", &left)]
+        {
+            std::fs::write(file(name), lines.concat()).unwrap();
+        }
+        site.tessera(&["ingest", &file("base.nt")]);
+        site.run(false);
+        order.into_iter().for_each(|name| drop(site.tessera(&["ingest", &file(name)])));
+        let expected = sorted_lines(&site.tessera(&[
+            "reference",
+            "--canonical",
+            "--rules",
+            site.rules,
+            &file("left.nt"),
+        ]));
+        for rebuild in [false, true] {
+            assert!(site.export(site.run(rebuild).version) == expected, "{order:?}, rebuilt: {rebuild}");
+        }
+        expected
+    });
+    assert!(closures[0].len() < closures[1].len());
 }

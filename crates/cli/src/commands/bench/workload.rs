@@ -47,16 +47,20 @@ impl Workload {
             let text = |body: &mut dyn Write| self.graph.write(night, part, Watched { body, on_write });
             let saved = client.upload_lines((&self.batch_id(night, index)).into(), text)?;
             saved_triples.fetch_add(saved.batch.triples, Relaxed);
-            if self.graph.deletes_in(night) {
+            Ok(())
+        })?;
+        // A night adds a few of the triples that it deletes, so the closure depends on which is saved last.
+        if self.graph.deletes_in(night) {
+            in_parallel(&parts, parts.len(), |&(index, part)| {
                 let patch = |body: &mut dyn Write| self.graph.write_deletions(night, part, body);
                 client.upload_text(
                     &format!("{}-deletions", self.batch_id(night, index)),
                     Format::Patch,
                     patch,
                 )?;
-            }
-            Ok(())
-        })?;
+                Ok(())
+            })?;
+        }
         let saved = saved_triples.into_inner();
         ensure!(saved == triples, "night {night} has {triples} triples, but {saved} were acknowledged");
         Ok(())
