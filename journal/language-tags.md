@@ -61,4 +61,22 @@ A `SERVICE` is not sent the tag, so that it cannot drop other spellings unseen. 
 At first an ordered `DISTINCT` subquery gave canonical names, and an independent test showed a violation missed for that. It now groups beneath the order.
 One that is ordered by a variable which it does not select still sees the spellings, and so does `COUNT(DISTINCT *)`.
 
-That test also showed the price of the refusal: a standing shape that joins `LANG()` with `"en-GB"` in the data worked in 0.6, and now stops every draft. That is an open bug. To match there needs a join that ignores case, in the evaluator.
+That test also showed the price of the refusal: a standing shape that joins `LANG()` with `"en-GB"` in the data worked in 0.6, and then stopped every draft.
+
+## With capitals, a key in lower case
+| option | |
+|---|---|
+| A value that ignores case, in the evaluator | It would keep every plan. But look-ups, the owners' clauses, paths, hash tables and shuffles all go by a term's id, and each would have to know the other spellings. |
+| Add a lower-case copy of each match at its triple pattern | It keeps the look-ups, but counts twice outside an `EXISTS`, and filters see the copy. |
+| **Evaluate each side as written, and join on its value in lower case** | Chosen, and the only one built. |
+
+The question to the data stays, so a query that was answered has the plan that it had. Only one that would be refused is compiled again (`query/sparql/compile/caseless`).
+Each side of its join, `OPTIONAL`, `MINUS` or `EXISTS` becomes a subquery that hides the variable and binds the key. That differs from 0.6's rewriting in the two ways that had made its bugs:
+the key is joined and not tested, so there is no cross product, and nothing is moved into or out of a side, so the scopes hold. The variable then gets back the spelling of the data, or of the left side of an `OPTIONAL`.
+
+What makes it safe is that the rewritten query is asked the same question again. A join that could not be rewritten is still there, and is refused as before.
+
+**What it costs.** With capitals, the data's side is not looked up by the tag. It is read whole, unless another shared variable narrows it, as `$this` does in a shape. The question reads that much already.
+
+**Still refused beside capitals:** an `EXISTS` within another, one that needs the tag in a filter or an `OPTIONAL` of its own, an `OPTIONAL` whose condition names the tag, capitals that only a `BIND` gives, other text made from a tag,
+a second join of a variable that the first has given the data's spelling, and any query with a `SERVICE` or a search.

@@ -39,5 +39,5 @@ pub use operands::{operands, operands_mut};
 pub use order::OrderKey;
 pub use range::{ValueKey, ValueRange};
 pub use spargebra::algebra::Expression;
-pub use tags::{Counterpart, HoldsTag, gives_tag, ignore_case_of_tags, shows_tag};
+pub use tags::{Counterpart, HoldsTag, as_tag, gives_tag, ignore_case_of_tags, shows_tag};
 pub use value::Value;

@@ -211,7 +211,8 @@ fn ignore_case_in_operands(expression: &mut Expression, holds_tag: HoldsTag) {
     operands.into_iter().for_each(|it| *it = as_tag(it.clone()));
 }
 
-fn as_tag(expression: Expression) -> Expression {
+/// Has a string come in lower case, as a tag does.
+pub fn as_tag(expression: Expression) -> Expression {
     match expression {
         Expression::FunctionCall(Function::Lang, _) => expression,
         _ => Expression::FunctionCall(Function::Custom(AS_TAG.into()), vec![expression]),

@@ -54,45 +54,74 @@ fn a_tag_is_found_however_it_is_written() {
     }
 }
 
-/// A join compares terms as they are, so it would miss a tag that has capitals.
 #[test]
-fn a_tag_is_joined_with_lower_case_and_refused_beside_capitals() {
-    for pattern in [
-        "BIND(CONCAT('@', LANG(?l)) AS ?t) { SELECT (CONCAT('@', $TAG) AS ?t) {} }",
+fn a_tag_is_joined_in_any_case_or_else_refused() {
+    let caseless = [
         "BIND(LANG(?l) AS ?t) VALUES ?t { $TAG 'de' }",
         "BIND(LANG(?l) AS ?t) ?who :speaks ?t . :odd :code ?t",
+        "BIND(LANG(?l) AS ?t) ?s :speaks ?t FILTER(?t = 'EN-gb')",
         "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :speaks ?t }",
-        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :label ?m FILTER EXISTS { :odd :code ?t } }",
-        "BIND(LANG(?l) AS ?t) FILTER NOT EXISTS { FILTER NOT EXISTS { :odd :code ?t } }",
-        "VALUES ?t { $TAG } FILTER EXISTS { FILTER EXISTS { ?s :label ?m BIND(LANG(?m) AS ?t) } }",
+        "BIND(LANG(?l) AS ?t) FILTER(!NOT EXISTS { ?who :speaks ?t FILTER(?who = ?s) })",
         "BIND(LANG(?l) AS ?t) OPTIONAL { ?who :speaks ?t } FILTER BOUND(?who)",
+        "BIND(LANG(?l) AS ?t) OPTIONAL { :us :speaks ?t } OPTIONAL { ?who :speaks ?t } FILTER BOUND(?who)",
         "BIND(LANG(?l) AS ?t) MINUS { VALUES ?t { $OTHER } }",
         "VALUES ?t { $TAG } FILTER EXISTS { ?s :label ?other BIND(LANG(?other) AS ?t) }",
         "VALUES ?t { $TAG } { SELECT ?s (MIN(LANG(?l)) AS ?t) { ?s :label ?l } GROUP BY ?s }",
         "BIND(LANG(?l) AS ?t) ?s :speaks|:signs ?t",
-        "BIND(LANG(?l) AS ?t) { ?s :speaks ?spoken BIND(STR(?spoken) AS ?t) }",
-        "BIND(LANG(?l) AS ?t) { SELECT ?s (MIN(?spoken) AS ?t) { ?s :speaks ?spoken } GROUP BY ?s }",
         "BIND(LANG(?l) AS ?t) GRAPH ?g { ?s :writes ?t }",
-        "BIND(LANG(?l) AS ?t) { BIND(COALESCE(LANG(?none), $TAG) AS ?t) }",
         "BIND(LANG(?l) AS ?t) OPTIONAL { :us :writes ?t } FILTER(?t = 'en-gb') ?s :speaks ?t",
         ". ?s :speaks ?t MINUS { :us :label ?m BIND(LANG(?m) AS ?t) }",
+    ];
+    let refused = [
+        "BIND(CONCAT('@', LANG(?l)) AS ?t) { SELECT (CONCAT('@', $TAG) AS ?t) {} }",
+        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :label ?m FILTER EXISTS { :odd :code ?t } }",
+        "BIND(LANG(?l) AS ?t) FILTER NOT EXISTS { FILTER NOT EXISTS { :odd :code ?t } }",
+        "VALUES ?t { $TAG } FILTER EXISTS { FILTER EXISTS { ?s :label ?m BIND(LANG(?m) AS ?t) } }",
+        "BIND(LANG(?l) AS ?t) { ?s :speaks ?spoken BIND(STR(?spoken) AS ?t) }",
+        "BIND(LANG(?l) AS ?t) { SELECT ?s (MIN(?spoken) AS ?t) { ?s :speaks ?spoken } GROUP BY ?s }",
+        "BIND(LANG(?l) AS ?t) { BIND(COALESCE(LANG(?none), $TAG) AS ?t) }",
         "BIND(IRI(CONCAT('x:', LANG(?l))) AS ?t) FILTER EXISTS { ?t :is :language }",
-    ] {
-        for (tag, other) in [("en-gb", "en-us"), ("en-GB", "en-US")] {
-            let data = format!(
-                ":uk :label 'tumour'@en-GB ; :speaks '{tag}' . :us :label 'tumor'@en-US . :odd :code '{tag}', :EN . \
-                 <x:{tag}> :is :language . :odd :name 'Odd' . :g {{ :uk :writes '{tag}' }}"
-            );
-            let closure = Metered::build(&[chunk(&data)], 2, 1000).reader();
-            let ask = |query: &str| ask(&closure, View::Expanded, LIMITS, query);
-            let pattern =
+    ];
+    for (tag, other) in [("en-gb", "en-us"), ("en-GB", "en-US")] {
+        let data = format!(
+            ":uk :label 'tumour'@en-GB ; :speaks '{tag}' . :us :label 'tumor'@en-US . :odd :code '{tag}', :EN . \
+             <x:{tag}> :is :language . :odd :name 'Odd' . :g {{ :uk :writes '{tag}' }}"
+        );
+        let closure = Metered::build(&[chunk(&data)], 2, 1000).reader();
+        for pattern in caseless.iter().chain(&refused) {
+            let filled =
                 pattern.replace("$TAG", &format!("'{tag}'")).replace("$OTHER", &format!("'{other}'"));
-            match (ask(&format!("SELECT ?s {{ ?s :label ?l {pattern} }}")), tag) {
-                (Ok(rows), "en-gb") => assert_eq!(rows, ["<http://e/uk>"], "{pattern}"),
-                (Err(Error::BadQuery(why)), "en-GB") if why.contains("write LCASE(LANG(...))") => {}
+            let answer =
+                ask(&closure, View::Expanded, LIMITS, &format!("SELECT ?s {{ ?s :label ?l {filled} }}"));
+            match (answer, tag == "en-GB" && refused.contains(pattern)) {
+                (Ok(rows), false) => assert_eq!(rows, ["<http://e/uk>"], "{filled}"),
+                (Err(Error::BadQuery(why)), true) if why.contains("write LCASE(LANG(...))") => {}
                 (other, _) => panic!("{pattern} with {tag}: {other:?}"),
             }
         }
+    }
+}
+
+#[test]
+fn a_value_that_is_joined_with_a_tag_keeps_its_spelling() {
+    let data = ":uk :label 'tumour'@en-GB ; :speaks 'en-GB', 'EN-GB', 'Ann' .";
+    let closure = Metered::build(&[chunk(data)], 2, 1000).reader();
+    for (pattern, expected) in [
+        ("$TAG ?s :speaks ?t", &["EN-GB", "en-GB"][..]),
+        ("?s :speaks ?t $TAG", &["EN-GB", "en-GB"]),
+        ("?s :speaks ?t OPTIONAL $TAG", &["Ann", "EN-GB", "en-GB"]),
+        ("?s :speaks ?t MINUS $TAG", &["Ann"]),
+        ("?s :speaks ?t FILTER NOT EXISTS { ?s :label ?l BIND(LANG(?l) AS ?t) }", &["Ann"]),
+        ("$TAG OPTIONAL { ?s :speaks ?t }", &["en-gb", "en-gb"]),
+        ("{ BIND(LANG(?none) AS ?t) } OPTIONAL { ?s :speaks ?t }", &["Ann", "EN-GB", "en-GB"]),
+    ] {
+        let pattern = pattern.replace("$TAG", "{ ?s :label ?l BIND(LANG(?l) AS ?t) }");
+        let rows = ask(&closure, View::Expanded, LIMITS, &format!("SELECT ?t {{ {pattern} }} ORDER BY ?t"));
+        assert_eq!(
+            Vec::from_iter(rows.unwrap().iter().map(|it| it.trim_matches('"'))),
+            expected,
+            "{pattern}"
+        );
     }
 }
 

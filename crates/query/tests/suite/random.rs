@@ -46,6 +46,39 @@ fn answers_about_language_tags_are_those_of_the_plain_graph() {
     }
 }
 
+#[test]
+fn capitals_in_the_data_change_no_join_with_a_language_tag() {
+    let (mut asked, mut refused) = (0, 0);
+    for seed in 0..60 {
+        let mut draw = Draw(fastrand::Rng::with_seed(seed), Graphs::Never);
+        let text = draw.triples() + ANCHORS + &draw.labels();
+        let [lower, upper] = [text.clone(), text.replace("'en-gb'", "'en-gB'")]
+            .map(|it| Metered::build(&[chunk(&it)], 2, 1000).reader());
+        // A column that mixes tags and data has both spellings, which are two terms.
+        let queries = (0..60).map(|_| draw.query_of_tags()).filter(|it| it.starts_with("SELECT ?w ?x"));
+        let with_exists = |it: String| {
+            let [some, none] = ["FILTER EXISTS", "FILTER NOT EXISTS"].map(|to| it.replacen("MINUS", to, 1));
+            std::collections::BTreeSet::from([it, some, none])
+        };
+        for query in queries.flat_map(with_exists) {
+            let rows = |closure| {
+                let rows = ask(closure, View::Expanded, LIMITS, &query)?;
+                let mut rows = Vec::from_iter(rows.iter().map(|it| it.replace("en-gB", "en-gb")));
+                rows.sort();
+                Ok::<_, tessera_query::Error>(rows)
+            };
+            asked += 1;
+            match rows(&upper) {
+                Err(error) if error.to_string().contains("write LCASE") => refused += 1,
+                found => {
+                    assert_eq!(found.unwrap(), rows(&lower).unwrap(), "seed {seed}: {query}\nover {text}")
+                }
+            }
+        }
+    }
+    assert!(refused * 4 < asked, "{refused} of {asked} were refused");
+}
+
 pub fn in_threads(seeds: std::ops::Range<u64>, check: fn(u64)) {
     std::thread::scope(|scope| {
         for share in (0..8).map(|first| seeds.clone().skip(first).step_by(8)) {

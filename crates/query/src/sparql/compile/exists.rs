@@ -44,13 +44,7 @@ impl Compiler<'_> {
         if plan.substituted.is_empty() {
             return None;
         }
-        let mut names = visible(Subtree::Pattern(pattern));
-        // The value that a `BIND` gives is joined with that of the row, which only what comes before it may need.
-        if let GraphPattern::Extend { variable, .. } = pattern
-            && !Subtree::Pattern(pattern).children().into_iter().any(|it| visible(it).contains(variable))
-        {
-            names.swap_remove(variable);
-        }
+        let mut names = needed_within(pattern);
         names.retain(|name| plan.substituted.contains(&self.variable(name)));
         if can_be_joined(Subtree::Pattern(pattern), &names) {
             return None;
@@ -91,8 +85,25 @@ fn find_tested(plan: &[Step], variables: &mut Vars, joins: &mut Vec<usize>) -> b
     plan.iter().filter(|step| reads_row(step)).count() > 0
 }
 
+/// The variables of `pattern` that may need the values of the tested row.
+fn needed_within(pattern: &GraphPattern) -> IndexSet<&Variable> {
+    let mut names = visible(Subtree::Pattern(pattern));
+    // The value that a `BIND` gives is joined with that of the row, which only what comes before it may need.
+    if let GraphPattern::Extend { variable, .. } = pattern
+        && !Subtree::Pattern(pattern).children().into_iter().any(|it| visible(it).contains(variable))
+    {
+        names.swap_remove(variable);
+    }
+    names
+}
+
+/// Whether an `EXISTS` of `pattern` only joins the tested row's `variable` with that of its solutions.
+pub(super) fn only_joins(pattern: &GraphPattern, variable: &Variable) -> bool {
+    can_be_joined(Subtree::Pattern(pattern), &(&needed_within(pattern) & &IndexSet::from([variable])))
+}
+
 /// The variables that `part` mentions, but for those that its subqueries keep to themselves.
-fn visible(part: Subtree<'_>) -> IndexSet<&Variable> {
+pub(super) fn visible(part: Subtree<'_>) -> IndexSet<&Variable> {
     let mut variables = part.own_variables();
     variables.extend(part.children().into_iter().flat_map(visible));
     if let Subtree::Pattern(GraphPattern::Project { variables: selected, .. }) = part {

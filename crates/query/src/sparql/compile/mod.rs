@@ -8,6 +8,7 @@
 mod atoms;
 mod builder;
 mod cardinality;
+mod caseless;
 mod compiler;
 mod conjunction;
 mod cost;
@@ -60,6 +61,29 @@ pub(super) enum Purpose<'a> {
     Replace(&'a CompiledQuery),
 }
 
+/// Rewrites `pattern`, and says whether its joins with language tags had to be made caseless. Unless an `earlier` plan has settled that,
+/// the data is put the [question](tags::Joined::question) by `ask`.
+fn prepare(
+    pattern: &GraphPattern,
+    earlier: Option<&CompiledQuery>,
+    ask: impl Fn(GraphPattern) -> Result<()>,
+) -> Result<(GraphPattern, tags::Joined, bool)> {
+    let prepared = |is_caseless: bool| {
+        let mut pattern = pattern.clone();
+        if is_caseless {
+            tags::ignore_case_in_joins(&mut pattern);
+        }
+        let (joined, _) = tags::follow_tags(&mut pattern);
+        let pattern = rewrite::rewritten(pattern);
+        joined.question(&pattern).filter(|_| earlier.is_none()).map_or(Ok(()), &ask)?;
+        Ok((pattern, joined, is_caseless))
+    };
+    match prepared(earlier.is_some_and(|it| it.has_caseless_joins)) {
+        Err(Error::BadQuery(_)) => prepared(true),
+        outcome => outcome,
+    }
+}
+
 /// A dataset that is `given` overrides that of the query.
 pub(super) fn compile(
     query: &Query,
@@ -76,15 +100,13 @@ pub(super) fn compile(
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
     labels::check_searches(pattern)?;
-    let mut pattern = pattern.clone();
-    let (joined_with_tags, _) = tags::follow_tags(&mut pattern);
-    let mut pattern = rewrite::rewritten(pattern);
-    if let Some(pattern) = joined_with_tags.question(&pattern).filter(|_| earlier.is_none()) {
+    let ask = |pattern| {
         let question = Query::Ask { pattern, base_iri: None, dataset: dataset.clone() };
         let program = compile(&question, closure, view, given, budget, Purpose::Run)?;
         let evaluator = Evaluator::new(closure, budget, &program);
-        evaluator.extensible(&program.plan, &[evaluator.unit()])?;
-    }
+        evaluator.extensible(&program.plan, &[evaluator.unit()]).map(drop)
+    };
+    let (mut pattern, joined_with_tags, has_caseless_joins) = prepare(pattern, earlier, ask)?;
     if let Query::Construct { template, .. } = query {
         modifiers::project_for(template, &mut pattern);
     }
@@ -154,5 +176,14 @@ pub(super) fn compile(
         cluster.expect_heavy()?;
     }
     let Compiler { names, now, sorted_as_terms, .. } = compiler;
-    Ok(CompiledQuery { view, dataset, plan: plan.steps, output, names, now, sorted_as_terms })
+    Ok(CompiledQuery {
+        view,
+        dataset,
+        plan: plan.steps,
+        output,
+        names,
+        now,
+        sorted_as_terms,
+        has_caseless_joins,
+    })
 }

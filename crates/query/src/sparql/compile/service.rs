@@ -47,7 +47,7 @@ impl Compiler<'_> {
 
         plan.decode(answered.iter().copied().chain(endpoint.variable()).collect::<Vars>());
         // If a tag were sent, the endpoint would leave out what it has in another case.
-        let joined = Vec::from_iter(self.joined_with_tags.0.clone());
+        let joined = Vec::from_iter(self.joined_with_tags.variables.clone());
         let beside_tags = Vec::from_iter(joined.iter().map(|(variable, it)| (self.variable(variable), *it)));
         let certain =
             always.iter().copied().filter(|sent| beside_tags.iter().all(|it| it.0 != *sent)).collect();

@@ -1,8 +1,9 @@
 //! Follows language tags through a query's variables, so that the case in which they are stored decides nothing.
 //!
-//! Only expressions are changed, so a pattern keeps its scopes and its plan. A comparison ignores a tag's case. A join compares terms as
-//! they are, so the query is refused if a variable that is joined with a tag can get a value with capitals: expressions and services
-//! check their values as they come, and a [question of its own](Joined::question) is put to the data first.
+//! A comparison ignores a tag's case. A join compares terms as they are, which is right unless a variable that is joined with a tag can get
+//! a value with capitals. So expressions and services check their values as they come, and a [question of its own](Joined::question) is put
+//! to the data first. Without capitals a pattern keeps its plan. With them its joins become [caseless](super::caseless), and the query is
+//! refused if one is left that cannot.
 
 use indexmap::{IndexMap, IndexSet};
 use oxrdf::Variable;
@@ -10,6 +11,7 @@ use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, Fun
 use spargebra::term::{GraphNamePattern, NamedNodePattern, QuadPattern, TermPattern};
 use tessera_expression::{CompileError, Counterpart, gives_tag, ignore_case_of_tags, shows_tag};
 
+use super::caseless::{Keys, Origin};
 use super::rewrite::parts_mut;
 use super::statistics::DEPTH_MAX;
 use crate::sparql::algebra::{Subtree, certain, has_search, in_scope, operands_mut};
@@ -39,6 +41,12 @@ impl Known {
         }
     }
 
+    /// `None` if it may be a tag in one row and not in another, or other text that was made from one.
+    fn origin(&self, variable: &Variable) -> Option<Origin> {
+        let is_tag = self.tags.contains(variable) && !self.texts.contains(variable);
+        if self.showing.contains(variable) { is_tag.then_some(Origin::Tag) } else { Some(Origin::Data) }
+    }
+
     fn retain(&mut self, variables: &[Variable]) {
         self.tags.retain(|it| variables.contains(it));
         self.showing.retain(|it| variables.contains(it));
@@ -49,7 +57,11 @@ impl Known {
 
 /// The variables on which a tag, or text made from one, is joined.
 #[derive(Default)]
-pub(super) struct Joined(pub IndexMap<Variable, Counterpart>);
+pub(super) struct Joined {
+    pub variables: IndexMap<Variable, Counterpart>,
+    /// If joins are to be made caseless on the way.
+    keys: Option<Keys>,
+}
 
 /// Also returns the variables of its solutions whose values may depend on the case in which a tag is stored.
 pub(super) fn follow_tags(pattern: &mut GraphPattern) -> (Joined, Tags) {
@@ -64,6 +76,18 @@ pub(super) fn follow_tags(pattern: &mut GraphPattern) -> (Joined, Tags) {
     let showing = joined.follow(pattern, &Known::default()).showing;
     joined.guard(pattern);
     (joined, showing)
+}
+
+/// Makes as many of the joins with tags caseless as can be.
+pub(super) fn ignore_case_in_joins(pattern: &mut GraphPattern) {
+    // These take values from the patterns around them, which would be hidden.
+    let is_tied = |(part, _)| match part {
+        Subtree::Pattern(GraphPattern::Bgp { patterns }) => has_search(patterns),
+        other => matches!(other, Subtree::Pattern(GraphPattern::Service { .. })),
+    };
+    if !Subtree::Pattern(pattern).descendants().any(is_tied) {
+        Joined { keys: Some(Keys::default()), ..Joined::default() }.follow(pattern, &Known::default());
+    }
 }
 
 /// What an update deletes is matched with the data too.
@@ -126,9 +150,19 @@ impl Joined {
             _ => owned(in_scope(pattern)),
         };
         let tested = Known { outer: &scope | &outer.outer, ..seen.clone() };
+        let (is_testing, mut keys) = (matches!(pattern, Filter { .. } | Extend { .. }), Vec::new());
         for expression in parts_mut(pattern).1 {
-            self.follow_into_exists(expression, &tested);
+            self.follow_into_exists(expression, &tested, &mut |all_keys, inside, of_inside| {
+                for variable in (&scope - &outer.outer).iter().filter(|_| is_testing) {
+                    if seen.origin(variable).zip(of_inside.origin(variable)).is_some_and(Origin::has_tag) {
+                        keys.extend(all_keys.for_exists(inside, variable).map(|key| (variable.clone(), key)));
+                    }
+                }
+            });
             ignore_case_of_tags(expression, &holds_tag, &shows, &mut |it| Counterpart::Text.guard(it));
+        }
+        if let Filter { inner, .. } | Extend { inner, .. } = pattern {
+            keys.into_iter().for_each(|(variable, key)| Keys::bind(inner, &variable, key));
         }
         // Within an `EXISTS`, whatever binds a variable of the tested row is joined with that.
         self.note_join((&outer.outer, &outer), (&owned(in_scope(pattern)), &known));
@@ -148,20 +182,34 @@ impl Joined {
         self.note_join((&on_left, &known), (&on_right, &of_right));
         // Such a variable has a value that was not made from a tag.
         let mut given = &owned(certain(left)) - &known.showing;
-        match pattern {
-            Minus { .. } => return known,
-            Join { .. } => given.extend(&owned(certain(right)) - &of_right.showing),
-            _ => {}
+        if matches!(pattern, Join { .. }) {
+            given.extend(&owned(certain(right)) - &of_right.showing);
+        }
+        let is_minus = matches!(pattern, Minus { .. });
+        if let Some(keys) = &mut self.keys {
+            let shared = (&(&on_left & &on_right) - &outer.outer).into_iter().filter_map(|it| {
+                let origins =
+                    known.origin(&it).zip(of_right.origin(&it)).filter(|&it| Origin::has_tag(it))?;
+                Some((it, origins))
+            });
+            keys.for_join(pattern, shared.collect());
         }
         both.showing = &both.showing - &given;
-        both
+        if is_minus { known } else { both }
     }
 
-    /// Follows them into each `EXISTS` of an expression, of whose rows so much is `known`.
-    fn follow_into_exists(&mut self, expression: &mut Expression, known: &Known) {
-        operands_mut(expression).into_iter().for_each(|it| self.follow_into_exists(it, known));
+    /// Follows them into each `EXISTS` of an expression, of whose rows so much is `known`. If joins are to be made caseless, `change` is
+    /// then given its pattern, and what is known of that.
+    fn follow_into_exists(
+        &mut self,
+        expression: &mut Expression,
+        known: &Known,
+        change: &mut dyn FnMut(&mut Keys, &mut GraphPattern, &Known),
+    ) {
+        operands_mut(expression).into_iter().for_each(|it| self.follow_into_exists(it, known, change));
         if let Expression::Exists(pattern) = expression {
-            self.follow(pattern, known);
+            let inside = self.follow(pattern, known);
+            self.keys.iter_mut().for_each(|keys| change(keys, pattern, &inside));
         }
     }
 
@@ -171,7 +219,7 @@ impl Joined {
             for side in [one.1, other.1].into_iter().filter(|it| it.showing.contains(variable)) {
                 let counterpart =
                     if side.texts.contains(variable) { Counterpart::Text } else { Counterpart::Tag };
-                let noted = self.0.entry(variable.clone()).or_insert(counterpart);
+                let noted = self.variables.entry(variable.clone()).or_insert(counterpart);
                 *noted = counterpart.max(*noted);
             }
         }
@@ -181,7 +229,7 @@ impl Joined {
     fn guard(&self, pattern: &mut GraphPattern) {
         // The parser binds the results of aggregates and computed keys in this way too.
         if let GraphPattern::Extend { variable, expression, .. } = pattern
-            && let Some(counterpart) = self.0.get(variable)
+            && let Some(counterpart) = self.variables.get(variable)
             && !matches!(expression, Expression::FunctionCall(Function::Lang, _))
         {
             counterpart.guard(expression);
@@ -199,12 +247,14 @@ impl Joined {
     /// A pattern that has no solution, and fails if a triple pattern, path, graph name or `VALUES` of `pattern` can give one of them capitals.
     pub fn question(&self, pattern: &GraphPattern) -> Option<GraphPattern> {
         let mut binders = Vec::new();
-        if !self.0.is_empty() {
+        if !self.variables.is_empty() {
             list_binders(Subtree::Pattern(pattern), None, &mut binders);
         }
         let questions = binders.iter().flat_map(|binder| {
-            self.0.iter().filter(|(variable, counterpart)| may_give(binder, variable, **counterpart)).map(
-                |(variable, counterpart)| {
+            self.variables
+                .iter()
+                .filter(|(variable, counterpart)| may_give(binder, variable, **counterpart))
+                .map(|(variable, counterpart)| {
                     let mut checked = Expression::from(variable.clone());
                     counterpart.guard(&mut checked);
                     let is_same = Expression::SameTerm(checked.into(), Box::new(variable.clone().into()));
@@ -212,8 +262,7 @@ impl Joined {
                         expr: Expression::Not(is_same.into()),
                         inner: binder.clone().into(),
                     }
-                },
-            )
+                })
         });
         questions.reduce(|left, right| GraphPattern::Union { left: left.into(), right: right.into() })
     }

@@ -33,6 +33,8 @@ pub(super) struct CompiledQuery {
     pub now: oxsdatatypes::DateTime,
     /// The variables that break the ties of its last sort by their terms. The others do by their keys, and so in another order.
     pub sorted_as_terms: Vars,
+    /// Whether its joins with language tags ignore case, since the data has capitals.
+    pub has_caseless_joins: bool,
 }
 
 /// What becomes of the rows.
