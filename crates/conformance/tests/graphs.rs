@@ -1,5 +1,7 @@
 //! The engine against a plain replay and the reference reasoner, on histories that change graphs.
 
+#[path = "graphs/ahead.rs"]
+mod ahead;
 #[path = "graphs/budgets.rs"]
 mod budgets;
 #[path = "graphs/cleaning.rs"]

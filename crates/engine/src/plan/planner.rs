@@ -8,7 +8,7 @@ use super::{
     compile::compile,
     describe::describe,
     estimate::{estimates, questions},
-    instance::{DeltaRule, Strategy},
+    instance::DeltaRule,
     joins::{Joins, Task},
     order::{JoinOrder, choose},
     steps::Plan,
@@ -63,7 +63,6 @@ impl Planner<'_> {
     }
 
     /// The plans that join one triple of `predicate` with all that is stored, for running ahead. Each worker makes its own.
-    /// Linear chains are left out, since they go by flags that a triple has only once it is stored.
     pub fn plans_ahead(self, joins: &Joins, predicate: Id) -> Vec<&Plan> {
         let plan = |(instance, atom)| {
             let mut task = Task::semi_naive(instance, None, self.cardinalities)?;
@@ -74,11 +73,7 @@ impl Planner<'_> {
             };
             Some(instance.plans_ahead[atom].get_or_init(new))
         };
-        joins
-            .triggered_by([predicate])
-            .filter(|(instance, _)| instance.strategy == Strategy::Plain)
-            .filter_map(plan)
-            .collect()
+        joins.triggered_by([predicate]).filter_map(plan).collect()
     }
 
     fn order(self, task: &Task) -> Option<JoinOrder> {

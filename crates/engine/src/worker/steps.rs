@@ -8,7 +8,7 @@ use super::{JOIN, UPKEEP, Worker};
 use crate::{
     equality::{self, equivalence},
     maintain::{Context, Early},
-    operators::{Candidates, Derivations, Filing, Inserted, JoinInput, Links, RunAhead, join, range_index},
+    operators::{Candidates, Derivations, Filing, Inserted, JoinInput, Links, join, range_index},
     plan::{Plan, Planner},
     state::{Age, Purpose, Replicated},
 };
@@ -23,12 +23,14 @@ impl Worker<'_> {
     /// Returns the candidates that the rules derive from the delta, of which an `early` join may have found some.
     pub(super) fn apply_rules(&mut self, early: Option<Early>) -> Candidates {
         let tuning = &self.execution.tuning;
-        let (doubles, runs_ahead) =
-            (self.doubling.is_due(tuning), self.run_ahead.advance(&self.replicated.cardinalities, tuning));
+        let (doubles, runs_ahead) = (
+            self.doubling.is_due(tuning),
+            self.run_ahead.advance(&self.replicated.cardinalities, self.execution),
+        );
         let early = early.filter(|_| !runs_ahead);
         let done = early.as_ref().map_or(&[][..], |it| &it.plans);
         let passed = self.choose_joins(done);
-        let mut plans = self.lend(UPKEEP, |it| plan(doubles, runs_ahead, done, it));
+        let mut plans = self.lend(UPKEEP, |it| plan(doubles, done, it));
         plans.retain(|plan| !passed.iter().flat_map(|it| &it.plans).any(|tried| Rc::ptr_eq(plan, tried)));
         let candidates = match early {
             Some(early) if plans.is_empty() => early.candidates,
@@ -51,6 +53,10 @@ impl Worker<'_> {
         runs_ahead: bool,
     ) -> Option<Candidates> {
         let Self { execution, store, exchange, shared, .. } = self;
+        if runs_ahead {
+            self.statistics.work +=
+                self.run_ahead.prepare(store, &mut self.replicated, &shared.neighbours, exchange);
+        }
         let Replicated { cardinalities, broadcast } = &self.replicated;
         let input = JoinInput { store, broadcast, cardinalities, given: None, work_max };
         let mut derivations = Derivations::new(store, &mut self.sent, self.host, exchange);
@@ -189,7 +195,7 @@ impl Worker<'_> {
 }
 
 /// Makes the plans for a round, less those that the `early` ones have done, and fetches the broadcast tables that they need.
-fn plan(doubles: bool, runs_ahead: bool, early: &[Rc<Plan>], worker: &mut Context) -> Vec<Rc<Plan>> {
+fn plan(doubles: bool, early: &[Rc<Plan>], worker: &mut Context) -> Vec<Rc<Plan>> {
     let (program, Replicated { cardinalities, broadcast }) = (worker.program, &mut *worker.replicated);
     // A rule without its schema's table looks up the predicate of every triple. So the frequent predicates are like hubs.
     if program.without_schema().next().is_some() {
@@ -199,12 +205,5 @@ fn plan(doubles: bool, runs_ahead: bool, early: &[Rc<Plan>], worker: &mut Contex
     }
     let mut tasks = program.tasks(cardinalities, doubles);
     tasks.retain(|task| !task.was_early(early, cardinalities));
-    let plans = worker.plan_tasks(tasks, None);
-    if runs_ahead && worker.exchange.is_distributed() {
-        let Replicated { cardinalities, broadcast } = worker.replicated;
-        let wanted = RunAhead::wanted_tables(&plans, cardinalities);
-        worker.statistics.work +=
-            broadcast.fetch(wanted, Purpose::Lookups, worker.store, cardinalities, worker.exchange);
-    }
-    plans
+    worker.plan_tasks(tasks, None)
 }

@@ -1,6 +1,7 @@
 //! What a user's rules cost: however they are written, whatever stands beside them, and on skewed data.
 //! Costs are counted, never timed.
 
+mod ahead;
 mod cliques;
 mod indexes;
 mod schema;
@@ -288,27 +289,6 @@ fn an_equivalence_derives_each_pair_about_once_and_one_more_member_costs_its_pai
             assert!(total.work <= 12 * total.new, "{rules}: {total:?}");
         }
     }
-}
-
-#[test]
-fn reaching_the_end_of_a_long_path_takes_few_rounds() {
-    const EDGES: u64 = 20_000;
-    let input = graph(&[lines(EDGES, |n| format!(":n{n} :to :n{}", n + 1)), ":n0 a :Reached".into()]);
-    for shape in [(1, 1), ONE_PROCESS, FOUR_PROCESSES] {
-        let run = Run::new("{ ?x a :Reached . ?x :to ?y } => { ?y a :Reached } .", &input, &setting(shape));
-        assert_eq!(run.joins.new, EDGES);
-        assert!(run.rounds < 100 && run.joins.derived <= 3 * EDGES, "{shape:?}: {} rounds", run.rounds);
-    }
-}
-
-#[test]
-fn a_test_on_values_does_not_keep_a_process_from_running_ahead() {
-    const EDGES: u64 = 3000;
-    let input =
-        graph(&[lines(EDGES, |n| format!(":n{n} :to :n{} ; :value {n}", n + 1)), ":n0 a :Reached".into()]);
-    let rule = "{ ?x a :Reached . ?x :to ?y . ?x :value ?u . ?y :value ?v . ?u math:lessThan ?v . ?v math:lessThan 2501 }";
-    let run = Run::new(&format!("{MATH} {rule} => {{ ?y a :Reached }} ."), &input, &setting(ONE_PROCESS));
-    assert!(run.joins.new == 2500 && run.rounds < 100, "{} rounds: {:?}", run.rounds, run.joins);
 }
 
 /// With hardly any memory each pass takes a few candidates, and has to look for them in the segments of all earlier ones.

@@ -1,89 +1,127 @@
 //! Running ahead: when round after round adds next to nothing, each worker follows its few new triples by itself.
 //!
-//! It joins one triple at a time with all that it can reach without a message, which is the partitions of its own process
-//! and the broadcast tables, and goes on at once with what that derives. So a path of a million edges takes a few rounds
-//! and not a million.
+//! It joins one triple at a time with all that it can reach without a message, which is the partitions of its own process,
+//! the broadcast tables and its own finds, and goes on at once with what that derives. So a path of a million edges takes a few
+//! rounds and not a million. The predicates that it misses in one try are broadcast for the next, if they are small enough.
 //!
 //! This only adds candidates, and all of them are true. The ordinary join still meets each of them in the next round. So
 //! a worker may drop any match that it cannot finish, and stop at any time. It stops when its credit is spent, which keeps
-//! the work between two checkpoints bounded.
+//! the work between two checkpoints bounded. Where it gains nothing, the workers try ever more seldom, since a try costs exchanges.
+//!
+//! A linear chain starts only from [`DIRECT`] triples, and a triple keeps the flag with which it first arrives. Two workers could each
+//! make the other's start arrive first as a chain's output, and leave no start at all. So a direct find *amends* what is stored.
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    rc::Rc,
-    sync::Mutex,
+    mem,
+    sync::{Mutex, MutexGuard},
 };
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use tessera_rules::Operand;
-use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, Span};
 
 use super::{
     JoinInput,
     index::JoinIndex,
-    lookup::{JoinProgress, Site},
+    lookup::{JoinProgress, Pattern, Site},
     matcher::Matcher,
+    partial::{PartialMatch, Reached, bind},
     sink::{Sink, StepId},
     texts::Texts,
     values::SetValues,
 };
 use crate::{
-    dataflow::{Address, Exchange},
-    execution::Tuning,
+    dataflow::{Address, Exchange, Item},
+    execution::Execution,
     operators::candidates::Derivations,
-    plan::{Operator, Plan},
-    state::{Age, Cardinalities, Keys, Selection, Store},
+    plan::{Operator, Plan, Probe, Take},
+    state::{Age, Cardinalities, DIRECT, Keys, Purpose, Replicated, Selection, Store},
 };
 
 /// A round is nearly empty if its delta has no more triples than this.
 const DELTA_MAX: u64 = 256;
+/// A round among several processes costs more. It is nearly empty if a worker's share of it would cost less than that, were each
+/// triple so many times as dear as in a join.
+const COST_PER_TRIPLE: u64 = 32;
+/// A try has paid if the next delta is this many times as large.
+const GROWTH_MIN: u64 = 4;
+/// After so many tries in a row that have not paid, a predicate that is still growing is worth broadcasting too.
+const FAILURES_WITHOUT_GROWING_TABLES: u64 = 3;
+/// After so many, the pause before the next is the square of the further ones.
+const FAILURES_WITHOUT_PAUSE: u64 = 8;
 /// How many triples and rows a worker may look at when it first runs ahead, and at the most.
 const CREDIT_MIN: usize = 1 << 10;
 const CREDIT_MAX: usize = 1 << 21;
-/// How much more it may look at for each triple that it has found.
+/// How much more it may look at for each triple of its delta, and for each that it has found.
 const CREDIT_PER_TRIPLE: usize = 32;
 
 /// The partitions of all workers of a process, so that each can read the others' while it runs ahead.
 #[derive(Debug, Default)]
 pub(crate) struct Neighbours(Mutex<HashMap<usize, Partition>>);
 
-/// What one worker has counted since the changeset began.
+/// What one worker has counted since the changeset began. All but `found` and `missed` is the same on every worker.
 #[derive(Debug, Default)]
 pub(crate) struct RunAhead {
-    /// The same on every worker.
     nearly_empty_rounds: u64,
+    /// The size of the delta that the last round ran ahead from, if it did.
+    tried_from: Option<u64>,
+    /// The tries since the last that paid, and the rounds that are yet to pass before the next.
+    failures: u64,
+    pause: u64,
+    /// Since the last failure.
     found: usize,
+    /// The look-ups that the last try could not make, since their triples lie in other processes.
+    missed: BTreeSet<(Id, Order)>,
 }
 
 impl RunAhead {
     /// Whether to run ahead in the round that is about to be joined.
-    pub fn advance(&mut self, cardinalities: &Cardinalities, tuning: &Tuning) -> bool {
-        let is_nearly_empty = cardinalities.total.delta <= DELTA_MAX;
-        self.nearly_empty_rounds += u64::from(is_nearly_empty);
-        is_nearly_empty && self.nearly_empty_rounds > tuning.rounds_before_running_ahead
+    pub fn advance(&mut self, cardinalities: &Cardinalities, execution: &Execution) -> bool {
+        let (delta, tuning, workers) =
+            (cardinalities.total.delta, &execution.tuning, execution.owning_workers());
+        self.pause = match self.tried_from.take() {
+            // Most of this delta has been followed already, and only an ordinary round tells which of it has not.
+            Some(before) if delta > GROWTH_MIN * before => {
+                self.failures = 0;
+                1
+            }
+            Some(_) => {
+                (self.failures, self.found) = (self.failures + 1, 0);
+                self.failures.saturating_sub(FAILURES_WITHOUT_PAUSE).pow(2)
+            }
+            None => self.pause.saturating_sub(1),
+        };
+        let shares = if workers > execution.workers { workers as u64 } else { 0 };
+        if delta <= DELTA_MAX.max(shares.saturating_mul(tuning.round_cost_triples / COST_PER_TRIPLE)) {
+            self.nearly_empty_rounds += 1;
+            let is_due = self.nearly_empty_rounds > tuning.rounds_before_running_ahead && self.pause == 0;
+            self.tried_from = is_due.then_some(delta);
+        }
+        self.tried_from.is_some()
     }
 
-    /// The tables that would let workers run ahead through other processes' triples: all that `plans` look up, and
-    /// that is not growing itself.
-    pub fn wanted_tables(plans: &[Rc<Plan>], cardinalities: &Cardinalities) -> BTreeSet<Selection> {
-        let mut wanted = BTreeSet::new();
-        for (plan, step) in plans.iter().flat_map(|plan| plan.steps.iter().map(move |step| (plan, step))) {
-            for probe in step.operator.probes() {
-                let is_fixed = probe.given[0] && !step.row.registers.contains(&probe.registers[0]);
-                let predicate = probe.kind.stored(plan.registers[probe.registers[0]]).filter(|_| is_fixed);
-                let predicate = predicate.filter(|&predicate| cardinalities.get(predicate).delta == 0);
-                wanted.extend(predicate.map(|predicate| Selection {
-                    predicate,
-                    order: probe.order,
-                    keys: Keys::All,
-                }));
-            }
+    /// Shares this worker's partitions with its neighbours, and fetches the tables that any worker has missed. Takes an exchange, and
+    /// another if there are such tables. Returns how many entries came.
+    pub fn prepare(
+        &mut self,
+        store: &Store,
+        Replicated { cardinalities, broadcast }: &mut Replicated,
+        neighbours: &Neighbours,
+        exchange: &mut Exchange,
+    ) -> u64 {
+        neighbours.partitions().extend(store.stored().map(|partition| (partition.index, partition.clone())));
+        let mut missed = exchange.all_gather(mem::take(&mut self.missed));
+        if self.failures < FAILURES_WITHOUT_GROWING_TABLES {
+            missed.retain(|&(predicate, _)| cardinalities.get(predicate).delta == 0);
         }
-        wanted
+        let wanted =
+            missed.into_iter().map(|(predicate, order)| Selection { predicate, order, keys: Keys::All });
+        broadcast.fetch(wanted.collect(), Purpose::Lookups, store, cardinalities, exchange)
     }
 
     /// Derives what follows from this worker's delta by the plans that `plans_for` gives for each predicate.
-    /// Takes an exchange.
+    /// It must have been [prepared](Self::prepare).
     pub fn run<'p>(
         &mut self,
         plans_for: impl Fn(Id) -> Vec<&'p Plan>,
@@ -92,10 +130,7 @@ impl RunAhead {
         derivations: &mut Derivations,
         exchange: &mut Exchange,
     ) {
-        let (store, shared) = (input.store, || neighbours.0.lock().expect("no worker panicked"));
-        shared().extend(store.stored().map(|partition| (partition.index, partition.clone())));
-        exchange.complete(());
-        let mut delta = VecDeque::new();
+        let (store, mut delta) = (input.store, VecDeque::new());
         for partition in store.stored() {
             let mut reader = store.reader(partition, Order::BySubject, Age::Delta);
             reader.for_each(Span::FACTS_AND_HELPERS, |entry| delta.extend(entry.is_live().then_some(entry)));
@@ -103,11 +138,12 @@ impl RunAhead {
         if delta.is_empty() {
             return;
         }
-        let (partitions, progress) = (shared().clone(), JoinProgress::new(exchange, 1.0));
+        let (partitions, progress) = (neighbours.partitions().clone(), JoinProgress::new(exchange, 1.0));
         let site = |index| Some(Site::new(partitions.get(&index)?, None, input, &progress));
         let sites = Vec::from_iter((0..store.layout.partitions).map(site));
-        let credit =
-            (CREDIT_MIN + CREDIT_PER_TRIPLE * self.found).min(CREDIT_MAX).min(exchange.budget.sorted_entries);
+        let credit = (CREDIT_MIN + CREDIT_PER_TRIPLE * (delta.len() + self.found))
+            .min(CREDIT_MAX)
+            .min(exchange.budget.sorted_entries);
         let stored = sites
             .iter()
             .map(|site| site.as_ref().map(|site| site.reader(Order::BySubject, Age::All)))
@@ -115,15 +151,21 @@ impl RunAhead {
         let (seen, rows, cells, texts) = Default::default();
         let mut frontier =
             Frontier { delta, seen, stored, rows, cells, texts, credit, no_credit: 0, derivations, exchange };
-        follow(&mut frontier, &sites, plans_for);
+        follow(&mut frontier, &sites, plans_for, &mut self.missed);
         self.found += frontier.seen.len();
     }
 }
 
+impl Item for Order {}
+
 impl Neighbours {
+    fn partitions(&self) -> MutexGuard<'_, HashMap<usize, Partition>> {
+        self.0.lock().expect("no worker panicked")
+    }
+
     /// Lets go of a worker's partitions, so that segments that it merges away are freed. No worker may be running ahead.
     pub fn withdraw(&self, store: &Store) {
-        let mut shared = self.0.lock().expect("no worker panicked");
+        let mut shared = self.partitions();
         store.stored().for_each(|partition| drop(shared.remove(&partition.index)));
     }
 }
@@ -132,6 +174,7 @@ fn follow<'a, 'p: 'a>(
     frontier: &mut Frontier,
     sites: &'a [Option<Site<'a>>],
     plans_for: impl Fn(Id) -> Vec<&'p Plan>,
+    missed: &mut BTreeSet<(Id, Order)>,
 ) {
     let any_site = sites.iter().flatten().next().expect("the delta lies in a partition");
     let (mut plans, mut by_predicate) = (Vec::new(), HashMap::new());
@@ -159,7 +202,14 @@ fn follow<'a, 'p: 'a>(
         while let Some((step_id @ StepId { plan: number, step, .. }, partition, start)) = frontier.rows.pop()
         {
             let registers = frontier.cells.split_off(start);
-            let Some(site) = &sites[partition] else { continue };
+            let Some(site) = &sites[partition] else {
+                let probes = plans[number].steps[step].operator.probes().into_iter();
+                let by_key = probes.filter(|probe| probe.given[0] && probe.given[1]);
+                missed.extend(
+                    by_key.filter_map(|it| Some((it.kind.stored(registers[it.registers[0]])?, it.order))),
+                );
+                continue;
+            };
             let matcher = matchers.entry((number, partition, Some(step_id)));
             let matcher = matcher.or_insert_with(|| Matcher::new(number, plans[number], site));
             match &plans[number].steps[step].operator {
@@ -194,10 +244,37 @@ fn follow<'a, 'p: 'a>(
     }
 }
 
+impl PartialMatch<'_> {
+    /// Goes on with the matches of a look-up by subject among the triples that running ahead has found, which are not stored yet.
+    pub(super) fn take_finds<S: Sink>(
+        &mut self,
+        (probe, take): (&Probe, &Take),
+        [predicate, key, _]: Pattern,
+        sink: &mut S,
+        go_on: &mut impl FnMut(&mut Self, &mut S) -> Reached,
+    ) {
+        if probe.order != Order::BySubject || !probe.given[0] || !probe.given[1] {
+            return;
+        }
+        for entry in
+            sink.finds(Span::key(predicate, key)).into_iter().filter(|it| it.flags().has(probe.flags))
+        {
+            let matches = match *take {
+                Take::Each | Take::Thinned(_) => bind(probe, entry, &mut self.registers),
+                Take::AsSet(side) => self.replace_set(side, [entry.value()].into_iter(), sink),
+                _ => false,
+            };
+            if matches {
+                go_on(self, sink);
+            }
+        }
+    }
+}
+
 struct Frontier<'a, 'd, 'e> {
     /// The triples to go on from.
     delta: VecDeque<Entry>,
-    seen: HashSet<Entry>,
+    seen: BTreeSet<Entry>,
     /// For each partition of this process.
     stored: Vec<Option<Reader<'a>>>,
     /// Matches to be carried on at a partition, and where their registers and then their set's values start in `cells`.
@@ -218,6 +295,8 @@ impl Frontier<'_, '_, '_> {
 }
 
 impl Sink for Frontier<'_, '_, '_> {
+    const HAS_FINDS: bool = true;
+
     fn derive(&mut self, rule: usize, triple: Entry) {
         if self.spend()
             && self.stored[triple.key().partition()]
@@ -226,7 +305,8 @@ impl Sink for Frontier<'_, '_, '_> {
             && self.seen.insert(triple)
         {
             self.delta.push_back(triple);
-            self.derivations.derive(self.exchange, rule, triple);
+            let amends = if triple.flags().has(DIRECT) { Flags::AMENDS } else { Flags::NONE };
+            self.derivations.derive(self.exchange, rule, triple.with(amends));
         }
     }
 
@@ -244,6 +324,12 @@ impl Sink for Frontier<'_, '_, '_> {
             self.rows.push((step_id, partition, self.cells.len()));
             self.cells.extend(registers.iter().chain(values.members()));
         }
+    }
+
+    fn finds(&mut self, span: Span) -> Vec<Entry> {
+        let finds = Vec::from_iter(self.seen.range(span.start..span.end).take(self.credit).copied());
+        self.credit -= finds.len();
+        finds
     }
 
     fn text(&self, literal: Id) -> Option<&Operand> {

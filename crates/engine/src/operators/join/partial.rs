@@ -284,6 +284,9 @@ impl<'a> PartialMatch<'a> {
         mut go_on: impl FnMut(&mut Self, &mut S) -> Reached,
     ) -> Reached {
         let Some(wanted) = wanted(probe, &self.registers) else { return at.step };
+        if S::HAS_FINDS && !at.has_arrived {
+            self.take_finds((probe, take), wanted, sink, &mut go_on);
+        }
         if matches!(take, Take::DoubledPaths(_)) && *sink.doubling_credit() <= 0 {
             lookup.require(DIRECT);
         }

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use tessera_rules::{Deciding, Operand};
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Span};
 
 use super::{extremes::ListId, index::JoinIndex, values::SetValues};
 use crate::{
@@ -47,6 +47,9 @@ impl Payload for Rows<StepId> {
 }
 
 pub(super) trait Sink {
+    /// Whether look-ups are to see what it has been given, before that is stored.
+    const HAS_FINDS: bool = false;
+
     fn derive(&mut self, rule: usize, triple: Entry);
 
     /// The same for some `triples` that have one predicate.
@@ -68,6 +71,11 @@ pub(super) trait Sink {
     /// Whether it has no use for more matches.
     fn is_exhausted(&self) -> bool {
         false
+    }
+
+    /// If it [has finds](Self::HAS_FINDS): some of those in `span`, by subject.
+    fn finds(&mut self, _span: Span) -> Vec<Entry> {
+        Vec::new()
     }
 
     /// The text of a literal, if it has been fetched for the rows that are being matched.
