@@ -138,8 +138,8 @@ fn one_test_between_the_records() {
 #[test]
 fn several_tests_between_the_records() {
     check(&format!("{PERIODS} ?a < ?d . ?c < ?b"), &[]);
-    check("?x :from ?a . ?y :from ?c ; :to ?d . ?c < ?a . ?a < ?d", &[EachWithASecondKey]);
-    check(&format!("{PERIODS} ?a < ?b . ?c < ?d . ?a < ?c"), &[EachWithASecondKey]);
+    check("?x :from ?a . ?y :from ?c ; :to ?d . ?c < ?a . ?a < ?d", &[]);
+    check(&format!("{PERIODS} ?a < ?b . ?c < ?d . ?a < ?c"), &[]);
     let by_value = "?x :id ?k ; :from ?a . ?y :id ?l ; :from ?c . ?k math:equalTo ?l . ?a < ?c";
     check_body(by_value, &[HalfHaveNoStart, EachWithASecondKey]);
 }

@@ -208,6 +208,20 @@ fn compared_records(seed: u64) -> Case {
     Case { seed, rules, increments: vec![triples.collect()] }
 }
 
+/// The same under two or three comparisons, with records that have several keys. Some are their own, and some are shared with one or two others.
+fn records_with_many_keys(seed: u64) -> Case {
+    let (mut case, mut rng) = (compared_records(3 * seed + 1 + seed % 2), Rng::with_seed(seed));
+    let triples = &mut case.increments[0];
+    for triple in triples.iter_mut().filter(|it| it[1] == "<a:in>") {
+        triple[2] = format!("<a:key{}>", rng.u8(..6));
+    }
+    triples.extend(
+        (0..16)
+            .map(|_| [format!("<a:{}>", rng.u8(..9)), "<a:in>".into(), format!("<a:key{}>", rng.u8(..20))]),
+    );
+    case
+}
+
 /// Things agree on most of a key of seven or eight properties, whose list may branch or loop.
 fn long_key(seed: u64) -> Case {
     let mut rng = Rng::with_seed(seed);
@@ -278,6 +292,11 @@ fn a_rule_that_compares_records_and_waits_misses_nothing() {
 }
 
 #[test]
+fn a_rule_that_drops_the_keys_which_nobody_shares_misses_nothing() {
+    check_both_ways(records_with_many_keys, 0..48);
+}
+
+#[test]
 fn a_long_key_that_waits_misses_nothing() {
     check_long_keys(4..8);
 }
@@ -289,5 +308,6 @@ fn hundreds_more() {
     check_both_ways(pairs, 10_000..10_150);
     check_both_ways(lopsided_keys, 10_000..10_150);
     check_both_ways(compared_records, 10_000..10_150);
+    check_both_ways(records_with_many_keys, 10_000..10_150);
     check_long_keys(10_000..10_024);
 }

@@ -33,8 +33,8 @@ pub(crate) use self::{
     planner::{Planner, questions_for},
     program::{Equivalence, Functional, Program, Trial},
     steps::{
-        Bound, CUT_SHORT, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, OLDER,
-        Operator, Plan, Probe, Reduction, RowLayout, Seek, Side, Step, Take, Thinning, Trigger, Visit,
+        Bound, CUT_SHORT, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, Needed,
+        OLDER, Operator, Plan, Probe, Reduction, RowLayout, Seek, Side, Step, Take, Thinning, Trigger, Visit,
     },
     table::Index,
     template::{Atom, Comparison, Predicate, RangeIndex},

@@ -215,7 +215,16 @@ pub(crate) enum Take {
 pub(crate) struct Thinning {
     pub row: RowLayout,
     /// Which of its values are needed, if not all.
-    pub list: Option<Deciding>,
+    pub list: Option<Needed>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Needed {
+    /// The values are only compared.
+    Extremes(Deciding),
+    /// They are keys by which their subject meets a term that has them under this `predicate`, and the two are linked under `link`. Once the
+    /// subject is linked to itself, only the keys that another term has can add anything.
+    SharedKeys { predicate: Id, link: Id },
 }
 
 /// Atoms that each have one end bound, and the same open variable at the other. Unless their matches are all at hand, a row

@@ -1,12 +1,12 @@
-//! Drops the rows and the matches whose values [cannot decide](Extremes) a comparison.
+//! Drops the rows and the matches whose values [cannot decide](Extremes) a comparison, and the keys that can pair nothing.
 //!
-//! That takes their texts, and so an exchange. It is therefore done only where a look-up finds a long list: the row is then shipped once more.
+//! That takes their texts or their owners, and so an exchange. It is therefore done only where a look-up finds a long list: the row is then shipped once more.
 
 use std::rc::Rc;
 
 use hashbrown::HashMap;
 use tessera_rules::{Deciding, Extremes};
-use tessera_store::Id;
+use tessera_store::{Entry, Id, Order, Span};
 
 use super::{
     lookup::{Lookup, Pattern},
@@ -17,26 +17,29 @@ use super::{
 use crate::{
     dataflow::{Address, Exchange},
     operators::rows,
-    plan::{Merge, Probe, RowLayout, Thinning},
-    state::Store,
+    plan::{Merge, Needed, Probe, RowLayout, Thinning},
+    state::{Age, Store},
 };
 
-/// A list that is not thinned itself must be this many times longer to be worth the shipping of its rows.
-const ROWS_ONLY_FACTOR: usize = 8;
+/// A list that is not reduced to its extremes must be this many times longer to be worth the shipping of its rows.
+const UNCOMPARED_FACTOR: usize = 8;
 
 /// Which step has read a list, at which partition, and what it looked up.
 pub(super) type ListId = (StepId, usize, Pattern);
 
+/// A predicate, a key and a term. By subject it asks whether that loop is missing, and by object whether another term has the key.
+type Question = (Order, (Id, (Id, Id)));
+
 /// The values of long lists, for the rows of one exchange.
 #[derive(Default)]
 pub(super) struct Lists {
-    lists: HashMap<ListId, (Deciding, Rc<[Id]>)>,
+    lists: HashMap<ListId, (Needed, Rc<[Id]>)>,
     pub values: usize,
 }
 
 impl Lists {
-    pub fn add(&mut self, id: ListId, deciding: Deciding, values: impl Iterator<Item = Id>) {
-        self.lists.entry(id).or_insert_with(|| (deciding, values.inspect(|_| self.values += 1).collect()));
+    pub fn add(&mut self, id: ListId, needed: Needed, values: impl Iterator<Item = Id>) {
+        self.lists.entry(id).or_insert_with(|| (needed, values.inspect(|_| self.values += 1).collect()));
     }
 
     pub fn get(&self, id: ListId) -> Option<Rc<[Id]>> {
@@ -44,7 +47,8 @@ impl Lists {
     }
 
     fn literals(&self) -> Vec<Id> {
-        by_partition(self.lists.values().flat_map(|it| it.1.iter().copied()).collect())
+        let compared = self.lists.values().filter(|it| matches!(it.0, Needed::Extremes(_)));
+        by_partition(compared.flat_map(|it| it.1.iter().copied()).collect())
     }
 
     pub fn request_texts(&self, requests: &mut Requests, exchange: &mut Exchange) {
@@ -56,10 +60,50 @@ impl Lists {
     /// Leaves only the extremes of each list, once those `texts` have been brought.
     pub fn thin(&mut self, texts: &mut RowTexts, store: &Store) {
         texts.brought.add_own(&self.literals(), store);
-        for (deciding, values) in self.lists.values_mut() {
+        for (needed, values) in self.lists.values_mut() {
+            let Needed::Extremes(deciding) = needed else { continue };
             let mut extremes = Extremes::new(*deciding);
             texts.brought.for_each(values, |&it| it, store, |&value, text| extremes.push(value, text));
             *values = by_partition(extremes.kept(usize::MAX).collect()).into();
+        }
+    }
+
+    pub fn has_keys(&self) -> bool {
+        self.lists.values().any(|it| matches!(it.0, Needed::SharedKeys { .. }))
+    }
+
+    /// Leaves only the [shared keys](Needed::SharedKeys) in each list of keys. Takes two exchanges.
+    pub fn thin_keys(&mut self, store: &Store, exchange: &mut Exchange) {
+        let (mut lists, mut questions) = (Vec::new(), Vec::new());
+        for (&(_, _, [_, term, _]), (needed, keys)) in &mut self.lists {
+            let Needed::SharedKeys { predicate, link } = *needed else { continue };
+            questions.push((Order::BySubject, (link, (term, term))));
+            questions.extend(keys.iter().map(|&key| (Order::ByObject, (predicate, (key, term)))));
+            lists.push(keys);
+        }
+        let answer = |index: usize, asked: Vec<Question>| {
+            let partition = store.partition(index).expect("it was asked");
+            let [mut links, mut holders] =
+                [Order::BySubject, Order::ByObject].map(|it| store.reader(partition, it, Age::All));
+            let may_add = |(order, (predicate, (key, term)))| {
+                if order == Order::BySubject {
+                    return !links.get(Entry::new(predicate, key, term)).is_some_and(Entry::is_live);
+                }
+                let (mut span, mut read, mut is_shared) =
+                    (Span::key(predicate, key), Vec::new(), store.is_spread(order, key));
+                while !is_shared && holders.read(&mut span, &mut read) {
+                    is_shared = read.iter().any(|it| it.is_live() && it.value() != term);
+                }
+                is_shared
+            };
+            asked.into_iter().map(may_add).map(u8::from).collect()
+        };
+        let answers = exchange.ask(questions.into_iter().map(|it| (it.1.1.0.partition(), it)), answer);
+        let mut may_add = answers.into_iter().flatten().map(|it: u8| it == 1);
+        for keys in lists {
+            let mut next = || may_add.next().expect("an answer to each question");
+            let lacks_loop = next();
+            *keys = keys.iter().copied().filter(|_| next() || lacks_loop).collect();
         }
     }
 }
@@ -118,16 +162,14 @@ impl<'a> PartialMatch<'a> {
     ) -> Option<Reached> {
         let (store, here, wanted) = (self.site.store, self.site.partition.index, lookup.wanted?);
         let list = thinning.list.filter(|_| !lookup.has_more());
+        let is_compared = matches!(list, Some(Needed::Extremes(_)));
         let short_max =
-            store.execution.tuning.short_list_max * if list.is_some() { 1 } else { ROWS_ONLY_FACTOR };
+            store.execution.tuning.short_list_max * if is_compared { 1 } else { UNCOMPARED_FACTOR };
         (lookup.matches().len() > short_max).then_some(())?;
         let at = Position { step, visit: 1, has_arrived: false };
-        if let Some(deciding) = list {
-            sink.thin_list(
-                self.list_id(at, wanted),
-                deciding,
-                lookup.values().filter(|it| !it.is_resource()),
-            );
+        if let Some(needed) = list {
+            let values = lookup.values().filter(|it| !(is_compared && it.is_resource()));
+            sink.thin_list(self.list_id(at, wanted), needed, values);
         }
         // Rows that read a broadcast table meet only if they go to the key's owner.
         let stays = list.is_some() || store.is_spread(probe.order, wanted[1]);

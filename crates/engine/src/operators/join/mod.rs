@@ -38,7 +38,7 @@ mod values;
 
 use std::{mem, rc::Rc};
 
-use tessera_rules::{Deciding, Operand};
+use tessera_rules::Operand;
 use tessera_store::{Entry, Id};
 
 pub(crate) use self::{
@@ -66,7 +66,7 @@ use super::{
 use crate::{
     dataflow::{Address, Any, Exchange, Sum},
     execution::{BUCKET_CELLS_FACTOR, Statistics},
-    plan::{Merge, Operator, Plan, Reduction},
+    plan::{Merge, Needed, Operator, Plan, Reduction},
     state::{Cardinalities, Store},
 };
 
@@ -247,8 +247,8 @@ impl Join<'_, '_, '_> {
             Any(!self.index_rows.texts.fit()),
         );
         let found = (candidates, members, Any(self.derivations.total > 0));
-        let ((candidates, members, any_derived), (mut rows, cells, requests), votes) =
-            self.exchange.complete((found, (ROWS, cells, requests.port()), votes));
+        let ((candidates, members, any_derived), (mut rows, cells, (requests, any_keys)), votes) =
+            self.exchange.complete((found, (ROWS, cells, (requests.port(), Any(lists.has_keys()))), votes));
         let (any_paused, any_exhausted, any_flooding, any_index_full, index_needs_parts) = votes;
         self.index_needs_parts = index_needs_parts;
 
@@ -262,6 +262,9 @@ impl Join<'_, '_, '_> {
             self.pause_at_size = self.derivations.size() + 2 * (self.quotas.candidates + left);
         }
         if cells > 0 {
+            if any_keys {
+                lists.thin_keys(self.store, self.exchange);
+            }
             let brought = requests.map(|it| texts::answer(it, self.store, self.exchange)).unwrap_or_default();
             let (sites, paused_texts) =
                 (self.sites, mem::replace(&mut self.texts, RowTexts { brought, ..RowTexts::default() }));
@@ -359,11 +362,11 @@ impl Sink for Join<'_, '_, '_> {
         self.texts.get(literal).or_else(|| self.index.texts.get(&literal))
     }
 
-    fn thin_list(&mut self, id: ListId, deciding: Deciding, values: impl Iterator<Item = Id>) {
+    fn thin_list(&mut self, id: ListId, needed: Needed, values: impl Iterator<Item = Id>) {
         if self.long_lists.values >= self.quotas.cells_max && self.long_lists.get(id).is_none() {
             self.trade_rows(true);
         }
-        self.long_lists.add(id, deciding, values);
+        self.long_lists.add(id, needed, values);
     }
 
     fn thinned_list(&self, id: ListId) -> Option<Rc<[Id]>> {

@@ -3,14 +3,14 @@
 
 use std::rc::Rc;
 
-use tessera_rules::{Deciding, Operand};
+use tessera_rules::Operand;
 use tessera_store::{Entry, Id, Span};
 
 use super::{extremes::ListId, index::JoinIndex, values::SetValues};
 use crate::{
     dataflow::{Address, Channel, Payload},
     operators::rows::Rows,
-    plan::{Plan, Reduction, RowLayout},
+    plan::{Needed, Plan, Reduction, RowLayout},
 };
 
 pub(crate) const ROWS: Channel<Rows<StepId>> = Channel::new("rows");
@@ -82,7 +82,7 @@ pub(super) trait Sink {
     fn text(&self, literal: Id) -> Option<&Operand>;
 
     /// Has the `values` of a list thinned by the time that the row which is shipped next arrives, if it can.
-    fn thin_list(&mut self, _id: ListId, _deciding: Deciding, _values: impl Iterator<Item = Id>) {}
+    fn thin_list(&mut self, _id: ListId, _needed: Needed, _values: impl Iterator<Item = Id>) {}
 
     fn thinned_list(&self, _id: ListId) -> Option<Rc<[Id]>> {
         None

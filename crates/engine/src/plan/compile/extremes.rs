@@ -1,20 +1,24 @@
 //! Finds the values of which a plan needs only the [extremes](tessera_rules::Extremes): those that nothing reads any more but one comparison.
 //!
-//! A merged clique has the values of all its members. Without this, a rule would try all their combinations.
+//! A merged clique has the values and the keys of all its members. Without this, a rule would try all their combinations. For the same reason
+//! it needs only the [keys that are shared](Needed::SharedKeys).
 
 use std::rc::Rc;
 
 use tessera_rdf::Kind;
 use tessera_rules::Deciding;
+use tessera_store::Order;
 
 use super::analysis::reads_and_writes;
 use crate::plan::{
-    steps::{Merge, Operator, Probe, RowLayout, Step, Take, Thinning},
-    template::{Condition, Register, Template},
+    instance::Instance,
+    steps::{Merge, Needed, Operator, Probe, RowLayout, Step, Take, Thinning},
+    template::{Atom, Condition, Register, Template},
 };
 
 /// Has `steps` drop the other values wherever those may be many. They are followed by the steps `after`, and then by the head.
-pub(super) fn keep_extremes(steps: &mut [Step], after: &[Step], template: &Template) {
+pub(super) fn keep_extremes(steps: &mut [Step], after: &[Step], instance: &Instance) {
+    let template = &instance.template;
     let compares = |step: &Step| matches!(step.operator, Operator::Compare { .. });
     if !steps.iter().chain(after).any(compares) {
         return;
@@ -25,8 +29,11 @@ pub(super) fn keep_extremes(steps: &mut [Step], after: &[Step], template: &Templ
         let mut row = RowLayout { may_repeat: true, ..steps[at].row.clone() };
         row.extremes = row.registers.iter().copied().filter_map(deciding).collect();
         row.texts.extend(row.extremes.iter().map(|it| it.0).filter(|it| !steps[at].row.texts.contains(it)));
-        let list =
-            steps[at].operator.probes().first().and_then(|it| deciding(it.registers[2])).map(|it| it.1);
+        let list = steps[at].operator.probes().first().and_then(|probe| {
+            deciding(probe.registers[2])
+                .map(|it| Needed::Extremes(it.1))
+                .or_else(|| shared_keys(probe, instance))
+        });
 
         let step = &mut steps[at];
         let is_index = matches!(
@@ -45,6 +52,22 @@ pub(super) fn keep_extremes(steps: &mut [Step], after: &[Step], template: &Templ
             *take = Take::Thinned(Rc::new(Thinning { row, list }));
         }
     }
+}
+
+/// If `probe` lists the keys of a term that the rule pairs, and the rule need not link a term to itself twice.
+fn shared_keys(probe: &Probe, instance: &Instance) -> Option<Needed> {
+    let (template, [_, term, key]) = (&instance.template, probe.registers);
+    let link = template.tail.iter().flatten().find_map(|operator| match *operator {
+        Operator::AbsentIfLoop(link) if probe.order == Order::BySubject => Some(link),
+        _ => None,
+    })?;
+    let [_, other] =
+        [[link.subject, link.object], [link.object, link.subject]].into_iter().find(|it| it[0] == term)?;
+    let stored = |atom: &Atom| {
+        atom.kind.stored(instance.rows[0][atom.predicate]).filter(|_| instance.is_fixed(atom.predicate))
+    };
+    let mut of_other = template.data.iter().filter(|atom| [atom.subject, atom.object] == [other, key]);
+    Some(Needed::SharedKeys { predicate: of_other.find_map(stored)?, link: stored(&link)? })
 }
 
 fn deciding<'s>(

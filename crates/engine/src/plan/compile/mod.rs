@@ -95,7 +95,7 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
         trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &plan.steps, &needed);
         mark_per_key(&mut plan.steps, &trigger.probe, instance);
     }
-    keep_extremes(&mut plan.steps, &[], template);
+    keep_extremes(&mut plan.steps, &[], instance);
     for stage in order.iter().flat_map(|order| &order.stages) {
         if let Operation::SearchIndex(star) = &stage.operation {
             plan.index_builder = Some(Compiler::new(instance, delta_rule).index_builder(star, &plan).into());
@@ -196,7 +196,7 @@ impl<'a> Compiler<'a> {
         let texts = self.compared(star).filter(|it| outputs.contains(it)).collect();
         self.push(Operator::AddToIndex { key: star.key.clone(), outputs }).row.texts = texts;
         mark_needs(&mut self.steps, Registers::new(), self.instance);
-        keep_extremes(&mut self.steps, later.as_slice(), &self.instance.template);
+        keep_extremes(&mut self.steps, later.as_slice(), self.instance);
         self.into_plan(Some(trigger), Vec::new())
     }
 
