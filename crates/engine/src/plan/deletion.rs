@@ -46,7 +46,31 @@ impl Grounds {
     }
 }
 
+/// If the `template` is a chain: the predicate that a `row` carries, and the one that it is carried along.
+fn chain_of(template: &Template, row: &Row) -> Option<(Id, Id)> {
+    let Shape::Chain { carried, along } = template.shape else { return None };
+    Some((row[carried], row[along]))
+}
+
 impl Program {
+    /// The templates that have chains with this `strategy`, and the groups of those.
+    fn chains(&self, strategy: Strategy) -> impl Iterator<Item = (Template, Vec<(Vec<Row>, Strategy)>)> {
+        self.tables().filter_map(move |(template, rows)| {
+            let mut groups = self.group(template.shape, rows);
+            groups.retain(|it| it.1 == strategy);
+            (!groups.is_empty()).then_some((template, groups))
+        })
+    }
+
+    /// Each predicate that only one chain carries, with the other, transitive one that it is carried along, in order.
+    pub fn linear_chains(&self) -> Vec<(Id, Id)> {
+        let mut chains = BTreeSet::new();
+        for (template, groups) in self.chains(Strategy::Linear) {
+            chains.extend(groups.iter().flat_map(|it| &it.0).filter_map(|row| chain_of(&template, row)));
+        }
+        chains.into_iter().collect()
+    }
+
     fn tables_without_aliases(&self) -> impl Iterator<Item = (Template, Vec<Row>)> {
         self.tables().filter(|it| !it.0.mentions_an_alias(&self.constants))
     }
@@ -61,9 +85,9 @@ impl Program {
     pub fn firm_chains(&self, schema: &Broadcast) -> Vec<(Id, Id)> {
         let mut chains = BTreeSet::new();
         for (template, rows) in self.tables_without_aliases() {
-            let Shape::Chain { carried, along } = template.shape else { continue };
-            let certain = rows.iter().filter(|row| self.is_certain(&template, row, schema));
-            chains.extend(certain.map(|row| (row[carried], row[along])));
+            for (chain, row) in rows.iter().filter_map(|row| Some((chain_of(&template, row)?, row))) {
+                chains.extend(self.is_certain(&template, row, schema).then_some(chain));
+            }
         }
         let is_plain =
             |it: Id| it.is_resource() && Some(it) != self.constants.same_as() && !self.closed().contains(&it);
@@ -88,9 +112,7 @@ impl Joins {
     /// Joins that take a given pair of a transitive predicate to all the paths that end in it, and not only to those with one more edge.
     pub fn leaping(program: &Program) -> Self {
         let mut joins = Self::default();
-        for (template, rows) in program.tables() {
-            let mut groups = program.group(template.shape, rows);
-            groups.retain(|(_, strategy)| *strategy == Strategy::Transitive);
+        for (template, mut groups) in program.chains(Strategy::Transitive) {
             groups.iter_mut().for_each(|(_, strategy)| *strategy = Strategy::Plain);
             joins.push(Template { shape: Shape::Plain, ..template }, groups, 1..2);
         }
@@ -128,11 +150,14 @@ impl Joins {
     }
 
     /// The joins that find which of the given triples follow in one step from live ones, by the templates whose positions are `wanted`.
-    pub fn rederiving(program: &Program, wanted: impl Fn(usize) -> bool) -> Self {
+    /// They leave out the sorted `skipped` ones of the [linear chains](Program::linear_chains).
+    pub fn rederiving(program: &Program, wanted: impl Fn(usize) -> bool, skipped: &[(Id, Id)]) -> Self {
         let mut joins = Self::default();
         joins.seeks_reasons = true;
         for (_, (template, mut rows)) in program.tables().enumerate().filter(|it| wanted(it.0)) {
-            rows.retain(|row| !program.is_closed(template.shape, row));
+            let is_skipped =
+                |row: &Row| chain_of(&template, row).is_some_and(|it| skipped.binary_search(&it).is_ok());
+            rows.retain(|row| !program.is_closed(template.shape, row) && !is_skipped(row));
             let mut groups = program.group(template.shape, rows);
             let linear = Vec::from_iter(groups.extract_if(.., |(_, strategy)| *strategy == Strategy::Linear));
             joins.push_for_heads(&template, &groups);
@@ -140,6 +165,16 @@ impl Joins {
                 joins.push_for_subjects(template, linear);
             }
         }
+        joins
+    }
+
+    /// The same by the linear chains alone.
+    pub fn inheriting(program: &Program) -> Self {
+        let mut joins = Self::default();
+        joins.seeks_reasons = true;
+        program
+            .chains(Strategy::Linear)
+            .for_each(|(template, groups)| joins.push_for_subjects(template, groups));
         joins
     }
 

@@ -300,8 +300,9 @@ impl<'a> Worker<'a> {
             self.store.work_per_triple = all / (triples - self.first_triples + FIXED_COST_TRIPLES);
         }
         // Mark these rules to run again. A resumed execution may have more memory and load their schema as a table, and
-        // would then skip this delta.
-        unsettled.extend(self.program.without_schema().filter(|_| changed));
+        // would then skip this delta. One that resumes a deletion starts from all that was retired.
+        let has_added = changed && self.store.deleting_from.is_none();
+        unsettled.extend(self.program.without_schema().filter(|_| has_added));
         let (layout, generation) = (self.store.layout.clone(), self.store.generation);
         Header {
             layout,

@@ -67,6 +67,39 @@ fn what_comes_down_another_way_stays() {
     }
 }
 
+/// Each thing loses one class of 200.
+#[test]
+fn the_classes_that_stay_are_not_derived_again() {
+    let (tuning, staying) =
+        (Tuning { round_cost_triples: 1000, ..Tuning::default() }, line(0, 200) + &things("a :C0"));
+    let rounds = release(tuning, &staying, [":C0 rdfs:subClassOf :Side .", ""]).unwrap();
+    assert!(rounds.iter().map(|it| it.derived).sum::<u64>() < 3 * THINGS, "{rounds:?}");
+}
+
+/// No worker has room for the restrictions, so they are joined as data.
+#[test]
+fn a_deletion_that_resumes_does_not_join_a_large_schema_with_everything() {
+    let (rules, mut patch) = (RuleSet::parse(&owl_horst()).unwrap(), ChunkBuilder::default());
+    let tuning = Tuning { schema_triples_min: 1, ..Tuning::default() };
+    let restrictions = (0..1000).map(|it| format!(":R{it} owl:onProperty :p ; owl:hasValue {it} . "));
+    let (lost, staying) = (turtle(":x :p 1 ."), turtle(&(String::from_iter(restrictions) + &things(":p 1"))));
+    lost.iter().for_each(|triple| patch.push(Action::Delete, None, triple));
+    let run = |closure: StoredClosure, chunks: Vec<_>| {
+        let (chunks, mut first, mut derived) = (Mutex::new(chunks), None, 0);
+        let report = |_, workers: &[Statistics], checkpoint: &StoredClosure| {
+            first.get_or_insert_with(|| checkpoint.clone());
+            derived += workers.iter().map(|it| it.derived).sum::<u64>();
+        };
+        let last = closure.extend(&rules, 2, tuning.clone(), || Ok(chunks.lock().unwrap().pop()), report);
+        (first.unwrap(), last.unwrap(), derived)
+    };
+    let closure = run(StoredClosure::empty(4), vec![lost, staying]).1;
+    let (checkpoint, whole, _) = run(closure, vec![patch.finish()]);
+    let (_, resumed, derived) = run(checkpoint, Vec::new());
+    assert!(derived < 100, "{derived}");
+    assert_eq!(fingerprint(resumed), fingerprint(whole));
+}
+
 #[test]
 fn a_deep_hierarchy_loses_a_superclass_in_few_rounds() {
     let staying = format!("{} {}", line(0, 100), things("a :C0"));

@@ -9,10 +9,13 @@
 //!
 //! A derived start may be retired later. Only the old closure's pairs then lead from it to what it has spared, so only those count for it.
 
-use hashbrown::HashMap;
-use tessera_store::{Entry, Flags, Id, Order, Partition, SortedRunWriter, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
-use super::paths::{OLD, Paths, for_each_gained};
+use super::{
+    is_heavy,
+    paths::{OLD, Paths, for_each_gained},
+    questions::{Questions, Unasked},
+};
 use crate::{
     algorithms::for_each_under,
     dataflow::{Any, Channel},
@@ -36,23 +39,11 @@ pub(super) struct Hierarchies {
     paths: Paths,
 }
 
-/// Some suspects, and the pairs that would spare them.
-#[derive(Default)]
-struct Questions {
-    /// Each with the place of its partition, and its birth or 0. They are in order.
-    suspects: Vec<(usize, Entry, u32)>,
-    pairs: HashMap<Entry, u32>,
-    /// A suspect's position, the number of a pair, and the flags that its answer needs.
-    ways: Vec<(u32, u32, Flags)>,
-}
-
 impl Hierarchies {
     /// Begins a round that follows from triples with these `counts`. The input has lost all that it is going to by then.
     pub fn begin_round(&mut self, counts: &Cardinalities, worker: &Context) {
-        let execution = worker.store.execution;
-        let is_heavy =
-            counts.total.all() > execution.tuning.round_cost_triples * execution.owning_workers() as u64;
-        self.is_due = is_heavy || counts.within(Span::FACTS).any(|it| worker.program.is_transitive(it.0));
+        self.is_due = is_heavy(counts.total.all(), worker)
+            || counts.within(Span::FACTS).any(|it| worker.program.is_transitive(it.0));
     }
 
     /// Those of the `suspects` that stay, with their births. `None` only if no worker has any.
@@ -69,35 +60,24 @@ impl Hierarchies {
         (!chains.is_empty()).then_some(())?;
 
         let (since, mut spared) = (Triples::since(before.generation + 1, worker.store), None);
-        let mut unread = Vec::from_iter(suspects.readers().map(|it| (it, Span::FACTS)).enumerate());
+        let (mut unasked, home) =
+            (Unasked::all(suspects), worker.store.stored().next().map_or(0, |it| it.index as u64));
         loop {
-            let (mut questions, mut entries) = (Questions::default(), Vec::new());
-            while let Some((place, (reader, span))) = unread.last_mut()
-                && questions.ways.len() <= worker.exchange.budget.links / 4
-            {
-                if !reader.read(span, &mut entries) {
-                    unread.pop();
-                    continue;
-                }
-                let (place, stored) = (*place, &worker.store.partitions[*place].stored);
-                for same in entries.chunk_by(|a, b| a.predicate() == b.predicate()) {
-                    let own = &chains[chains.partition_point(|it| it.0 < same[0].predicate())..];
-                    let own = &own[..own.partition_point(|it| it.0 == same[0].predicate())];
-                    let partitions = [stored, &since.partitions[place], &suspects.partitions[place]];
-                    worker.statistics.work += questions.add(place, same, own, partitions);
-                }
-            }
-            worker.allowance.spend(questions.ways.len() as u64);
-            let home = worker.store.stored().next().map_or(0, |it| it.index as u64);
-            let pairs = questions.pairs.keys().map(|&pair| (pair.key().partition(), (pair, home)));
-            let votes = (Any(!questions.ways.is_empty()), Any(!unread.is_empty()));
+            let questions = unasked.take(worker, |questions, place, some, store| {
+                let own = &chains[chains.partition_point(|it| it.0 < some[0].predicate())..];
+                let own = &own[..own.partition_point(|it| it.0 == some[0].predicate())];
+                let partitions =
+                    [&store.partitions[place].stored, &since.partitions[place], &suspects.partitions[place]];
+                add_questions(questions, (place, some), own, partitions);
+            });
+            let votes = (Any(questions.pairs().len() > 0), Any(unasked.are_any_left()));
+            let pairs = questions.pairs().map(|pair| (pair.key().partition(), (pair, home)));
             let outbox = worker.exchange.outbox_of(ASKED, pairs);
             let (asked, (any_asked, any_left)) = worker.exchange.complete((outbox, votes));
             if any_asked {
                 let answers = self.paths.answer(asked.into_items(), (before, &since), worker);
-                let answers = worker.exchange.shuffle(answers);
                 let spared = spared.get_or_insert_with(|| Triples::none(worker.store));
-                questions.settle(&answers, spared, worker.store);
+                questions.settle(worker.exchange.shuffle(answers), spared, worker.store);
             }
             if !any_left {
                 return spared;
@@ -106,60 +86,31 @@ impl Hierarchies {
     }
 }
 
-impl Questions {
-    /// Adds sorted `suspects` of one predicate, which these `chains` carry. Returns the work.
-    fn add(
-        &mut self,
-        place: usize,
-        suspects: &[Entry],
-        chains: &[(Id, Id)],
-        [stored, since, going]: [&Partition; 3],
-    ) -> u64 {
-        let Some(&(carried, along)) = chains.first() else { return 0 };
-        let by_subject = suspects.chunk_by(|a, b| a.key() == b.key());
-        let subjects = Vec::from_iter(by_subject.clone().map(|same| same[0].key()));
-        let starts = match carried == along {
-            true => Vec::from_iter(subjects.iter().enumerate().map(|(at, &subject)| (at, None, subject))),
-            false => starts(carried, &subjects, [stored, since, going]),
-        };
-        let by_subject = Vec::from_iter(by_subject);
-        let both = starts.chunk_by(|a, b| a.0 == b.0).map(|starts| (by_subject[starts[0].0], starts));
-        let asked = Vec::from_iter(both.clone().flat_map(|it| it.0).map(|it| it.bare()));
-        let (mut births, ways) = (stored.find_born(&asked, |_| true).into_iter(), self.ways.len());
-        for (suspect, starts) in both.flat_map(|(own, starts)| own.iter().map(move |&it| (it, starts))) {
-            let birth = births.next().flatten().and_then(|it| it.1).unwrap_or(0);
-            let position = self.suspects.len() as u32;
-            for &(_, born, start) in starts.iter().take(STARTS_MAX).take_while(|it| it.1 < Some(birth)) {
-                for &(_, along) in chains {
-                    let number = self.pairs.len() as u32;
-                    let number =
-                        *self.pairs.entry(Entry::new(along, start, suspect.value())).or_insert(number);
-                    self.ways.push((position, number, if born.is_some() { OLD } else { Flags::NONE }));
-                }
-            }
-            if self.ways.last().is_some_and(|it| it.0 == position) {
-                self.suspects.push((place, suspect, birth));
-            }
-        }
-        (subjects.len() + asked.len() + self.ways.len() - ways) as u64
-    }
-
-    /// Adds to the `spared` ones the suspects for which one of the `answers` will do.
-    fn settle(self, answers: &[Entry], spared: &mut Triples, store: &Store) {
-        let mut firm = vec![None; self.pairs.len()];
-        answers.iter().for_each(|it| firm[self.pairs[&it.bare()] as usize] = Some(it.flags()));
-        let holds =
-            |&(_, pair, needed): &(u32, u32, Flags)| firm[pair as usize].is_some_and(|it| it.has(needed));
-        let mut ways = self.ways.chunk_by(|a, b| a.0 == b.0);
-        for suspects in self.suspects.chunk_by(|a, b| a.0 == b.0) {
-            let mut writer = SortedRunWriter::new(None);
-            for (&(_, suspect, birth), _) in
-                suspects.iter().zip(&mut ways).filter(|it| it.1.iter().any(holds))
-            {
-                writer.push_born(suspect, birth);
-            }
-            spared.push(suspects[0].0, writer.finish(), store);
-        }
+/// Asks about sorted `suspects` of one predicate, which these `chains` carry.
+fn add_questions(
+    questions: &mut Questions,
+    (place, suspects): (usize, &[Entry]),
+    chains: &[(Id, Id)],
+    partitions @ [stored, ..]: [&Partition; 3],
+) {
+    let Some(&(carried, along)) = chains.first() else { return };
+    let by_subject = Vec::from_iter(suspects.chunk_by(|a, b| a.key() == b.key()));
+    let subjects = Vec::from_iter(by_subject.iter().map(|same| same[0].key()));
+    let starts = match carried == along {
+        true => Vec::from_iter(subjects.iter().enumerate().map(|(at, &subject)| (at, None, subject))),
+        false => starts(carried, &subjects, partitions),
+    };
+    let both = starts.chunk_by(|a, b| a.0 == b.0).map(|starts| (by_subject[starts[0].0], starts));
+    let asked = Vec::from_iter(both.clone().flat_map(|it| it.0).map(|it| it.bare()));
+    let mut births = stored.find_born(&asked, |_| true).into_iter();
+    for (suspect, starts) in both.flat_map(|(own, starts)| own.iter().map(move |&it| (it, starts))) {
+        let birth = births.next().flatten().and_then(|it| it.1).unwrap_or(0);
+        let older = starts.iter().take(STARTS_MAX).take_while(|it| it.1 < Some(birth));
+        let ways = older.flat_map(|&(_, born, start)| {
+            let needed = if born.is_some() { OLD } else { Flags::NONE };
+            chains.iter().map(move |&(_, along)| (Entry::new(along, start, suspect.value()), needed))
+        });
+        questions.add((place, suspect, birth), ways);
     }
 }
 

@@ -17,10 +17,12 @@
 mod cliques;
 mod dear;
 mod hierarchy;
+mod inheriting;
 mod input;
 mod leaps;
 mod leavers;
 mod paths;
+mod questions;
 mod retirements;
 mod search;
 mod spared;
@@ -52,6 +54,12 @@ use crate::{
 
 /// What the next round has to retire. `None` if all workers know that there is nothing, which spares them an exchange.
 type Next = Result<Option<Retirements>, Error>;
+
+/// Whether so many `triples` take all workers longer than an empty round.
+fn is_heavy(triples: u64, worker: &Context) -> bool {
+    let execution = worker.store.execution;
+    triples > execution.tuning.round_cost_triples * execution.owning_workers() as u64
+}
 
 /// A deletion that is still retiring triples.
 pub(crate) struct Deletion<'a> {
@@ -323,10 +331,18 @@ impl<'a> Deletion<'a> {
         let doubtful = doubtful.compacted(worker.store);
         both.extend([doubtful.share()]);
         worker.allowance.top_up();
+        let mut chains = worker.program.linear_chains();
+        chains.retain(|&(carried, along)| {
+            predicates.get(along) > 0 && carried.is_resource() && is_heavy(predicates.get(carried), worker)
+        });
+        if !chains.is_empty() {
+            both = both.compacted(worker.store);
+            candidates.append(inheriting::rederive(&chains, &both, worker)?);
+        }
         for (asked, is_left_out) in [(doubtful, false), (both, true)] {
             if !is_left_out || !support.left_out.is_empty() {
-                let joins =
-                    Joins::rederiving(worker.program, |it| support.left_out.contains(&it) == is_left_out);
+                let is_wanted = |it| support.left_out.contains(&it) == is_left_out;
+                let joins = Joins::rederiving(worker.program, is_wanted, &chains);
                 let asked = asked.compacted(worker.store).counted(worker.exchange);
                 let plans = worker.plan(&joins, &asked, None);
                 candidates.append(worker.join(&plans, &asked, None)?);
