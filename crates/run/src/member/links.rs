@@ -21,6 +21,8 @@ const QUIET_MAX: Duration = Duration::from_secs(1);
 const CHECK_TIME_MAX: Duration = Duration::from_secs(2);
 /// The others are taken in turn, or the checks would grow with the square of the members.
 const CHECKS_AT_ONCE: usize = 16;
+/// The older a round is, the less a moment more matters. So the pause grows to half its age, or to this much for each peer that is checked.
+const PAUSE_PER_CHECK_MAX: Duration = Duration::from_millis(250);
 /// A link with a wrong MTU passes only small packets. So in a long round it is also tried with more than a jumbo frame holds, and
 /// given time enough for a link that is merely full.
 const LARGE_PAUSE: Duration = Duration::from_millis(1500);
@@ -88,7 +90,8 @@ impl Member {
     ) -> Result<(), Fault> {
         for peers in self.others().chunks(CHECKS_AT_ONCE).cycle() {
             let paced = |usual| self.node.consensus.paced(usual);
-            sleep(paced(QUIET_MAX / 2)).await;
+            let age = self.pace.lock().since.elapsed();
+            sleep(paced(QUIET_MAX / 2).max((age / 2).min(PAUSE_PER_CHECK_MAX * peers.len() as u32))).await;
             if self.pace.lock().since.elapsed() >= paced(QUIET_MAX) {
                 try_join_all(peers.iter().map(|peer| check(*peer))).await?;
                 sleep(paced(pause)).await;
