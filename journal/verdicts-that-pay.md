@@ -18,6 +18,9 @@ And it was held against a fixed 10 s, where a new attempt took 14 s on average t
 - That cost must be a quarter of the last few rounds, where each round counts as much as all before it. Two thin rounds end a verdict from heavy ones.
 - It must add up to 10 s, and to the work without a checkpoint plus twice the attempt's own start. The second start stands for a first round with nothing in memory (*guess*).
 
+The other verdict, on a node that keeps being stopped or has a slow link, is weighed against copying that node's files. But the times of *all* nodes with such a verdict were added up, over the whole attempt.
+Among 200, passing verdicts soon outweighed any copying, and then the next one ended the attempt as soon as the rounds were short. Each node now has its own account.
+
 | option | |
 |---|---|
 | A higher threshold | It would have to grow with the machines, and would keep the truly slow one longer still. |

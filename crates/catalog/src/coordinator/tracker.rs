@@ -261,8 +261,9 @@ impl AttemptTracker {
     ) -> Result<Step, Ending> {
         let (term, attempt, open) =
             (self.term, self.attempt, catalog.attempt(self.slot).expect("the attempt is open"));
-        let slow = observed.slow.iter().copied().find(|node| open.participants.binary_search(node).is_ok());
-        self.unsaved.look(open.checkpoints, slow.is_some(), observed.now);
+        let slow = observed.slow.iter().copied().filter(|node| open.participants.binary_search(node).is_ok());
+        let slow = Vec::from_iter(slow);
+        self.unsaved.look(open.checkpoints, &slow, observed.now);
         let relief = self.relief.look(catalog, self.slot, observed.now, observed.at_ms);
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
             return Ok(Step::Propose(RunCommand::TurnToRebuild { term, attempt }.into()));
@@ -309,7 +310,7 @@ impl AttemptTracker {
             return Ok(Step::Wait(observed.now + LOOK_EVERY));
         }
         let relief = relief.map(|it| format!("{} is short of CPU, and is relieved", catalog.name(it)));
-        let slow = self.member_to_leave_out(catalog, slow, observed, avoided);
+        let slow = self.member_to_leave_out(catalog, &slow, observed, avoided);
         let reason =
             (slow.map(|slow| format!("{} is too slow", catalog.name(slow))).or(relief)).or_else(|| {
                 Some(format!(
@@ -403,11 +404,11 @@ impl AttemptTracker {
         Err(Ending { reason: "it needed the room of old changes".to_owned(), cause: Cause::Explained })
     }
 
-    /// The `slow` member or a straggler, if the others can do without it and are better off so.
+    /// One of the `slow` members or a straggler, if the others can do without it and are better off so.
     fn member_to_leave_out(
         &self,
         catalog: &Catalog,
-        slow: Option<NodeId>,
+        slow: &[NodeId],
         observed: &Observation,
         avoided: &mut AvoidedNodes,
     ) -> Option<NodeId> {
@@ -417,7 +418,7 @@ impl AttemptTracker {
             catalog.keeps_partition(staying) && others_have_room(catalog, self.slot, &self.disks, node)
         };
         let copying = |node| crate::policy::repair_time(saved_bytes(catalog, self.slot, node));
-        let slow = slow.filter(|slow| self.unsaved.is_outweighed(copying(*slow)));
+        let slow = slow.iter().copied().find(|slow| self.unsaved.is_outweighed(*slow, copying(*slow)));
         if let Some(slow) = slow.filter(|slow| can_go(*slow, &|member| observed.slow.contains(member))) {
             avoided.add_slow_in_run(slow, self.members.len());
             return Some(slow);

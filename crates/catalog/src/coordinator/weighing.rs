@@ -21,8 +21,8 @@ pub(super) struct UnsavedWork {
     looked_at: Instant,
     /// Before the last checkpoint, and since.
     spans: [Span; 2],
-    /// In all of the attempt.
-    held_up: Duration,
+    /// For how long each node has been slow, in all of the attempt.
+    held_up: BTreeMap<NodeId, Duration>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,23 +41,23 @@ impl UnsavedWork {
         let age = Duration::from_millis(at_ms.saturating_sub(attempt.started_ms));
         let so_far = Span { worked: age.saturating_sub(Duration::from_micros(saved)), ..Span::default() };
         let checkpoints = catalog.attempt(slot).map_or(0, |attempt| attempt.checkpoints);
-        Self { checkpoints, looked_at: now, spans: [Span::default(), so_far], held_up: Duration::ZERO }
+        Self { checkpoints, looked_at: now, spans: [Span::default(), so_far], held_up: BTreeMap::new() }
     }
 
-    /// Accounts for the time since the last look.
-    pub fn look(&mut self, checkpoints: u32, is_held_up: bool, now: Instant) {
-        self.held_up += u32::from(is_held_up) * (now - self.looked_at);
+    /// Accounts for the time since the last look, in which these nodes were `slow`.
+    pub fn look(&mut self, checkpoints: u32, slow: &[NodeId], now: Instant) {
+        slow.iter().for_each(|node| *self.held_up.entry(*node).or_default() += now - self.looked_at);
         let Span { worked, held_up } = &mut self.spans[1];
-        *if is_held_up { held_up } else { worked } += now - std::mem::replace(&mut self.looked_at, now);
+        *if slow.is_empty() { worked } else { held_up } += now - std::mem::replace(&mut self.looked_at, now);
         if std::mem::replace(&mut self.checkpoints, checkpoints) < checkpoints {
             self.spans = [self.spans[1], Span::default()];
         }
     }
 
-    /// Whether waiting has cost as much as ending the attempt would, with its `copying`.
-    pub fn is_outweighed(&self, copying: Duration) -> bool {
+    /// Whether waiting for a node has cost as much as ending the attempt would, with its `copying`.
+    pub fn is_outweighed(&self, node: NodeId, copying: Duration) -> bool {
         let [before, since] = self.spans;
-        copying <= self.held_up
+        copying <= self.held_up.get(&node).copied().unwrap_or_default()
             && before.worked + since.worked <= before.held_up + since.held_up + WORK_WORTH_KEEPING_MIN
     }
 }
@@ -85,12 +85,14 @@ pub(super) fn saved_bytes(catalog: &Catalog, slot: Slot, node: NodeId) -> u64 {
 #[test]
 fn a_slow_member_is_waited_for_as_long_as_copying_its_segments_would_take() {
     let (start, copying) = (Instant::now(), crate::policy::repair_time(11_000_000_000));
-    let mut unsaved =
-        UnsavedWork { checkpoints: 0, looked_at: start, spans: Default::default(), held_up: Duration::ZERO };
-    unsaved.look(0, true, start + Duration::from_secs(60));
-    assert!(unsaved.is_outweighed(Duration::ZERO) && !unsaved.is_outweighed(copying));
+    let (spans, held_up, [slow, other]) = (Default::default(), BTreeMap::new(), [0, 1].map(NodeId));
+    let mut unsaved = UnsavedWork { checkpoints: 0, looked_at: start, spans, held_up };
+    unsaved.look(0, &[slow], start + Duration::from_secs(60));
+    assert!(unsaved.is_outweighed(slow, Duration::ZERO) && !unsaved.is_outweighed(slow, copying));
     for checkpoints in 1..=10 {
-        unsaved.look(checkpoints, true, start + checkpoints * Duration::from_secs(60));
+        unsaved.look(checkpoints, &[slow], start + checkpoints * Duration::from_secs(60));
     }
-    assert!(unsaved.is_outweighed(copying));
+    assert!(unsaved.is_outweighed(slow, copying));
+    unsaved.look(11, &[other], start + Duration::from_secs(601));
+    assert!(!unsaved.is_outweighed(other, copying), "what one node has cost does not count against the next");
 }
