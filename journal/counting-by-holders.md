@@ -24,4 +24,12 @@ The idle leader also placed all partitions anew twice a second, which it does wh
 What is counted is the files and bytes of each content on each set of holders. There are about as many of those as partitions and copysets. All the questions above but the last are answered from them.
 A member finds the files to delete in the same kind of difference. The leader places anew only if the nodes, the layouts or its suspicions have changed, or after 10 s.
 
-**What still grows:** the count of files that are short of copies goes through all files while some are only on nodes that are gone. A node's look at its room, and the progress of a run, look up each segment of the closure. A restart still sends every node all records.
+| ms for what a status asks of the files, among 200 nodes | 55,000 files | a million |
+|---|--:|--:|
+| going through them, for the bytes and for the copies | 21 | 538 |
+| now, after 200 files have come | 0.28 | 0.28 |
+| now, the first time that a process asks | 14 | 149 |
+
+Those are from a throw-away test with chunks on 600 copysets, in a debug build on a busy machine.
+
+**What still grows:** the count of files that are short of copies goes through all files while some are only on nodes that are gone. A node's look at its room, and the progress of a run, look up each segment of the closure. To apply a checkpoint copies the closure's lists, at 16 bytes a segment. A restart still sends every node all records.

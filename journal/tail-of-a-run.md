@@ -14,7 +14,7 @@ The pause now grows to half the round's age, and to a quarter of a second for ea
 | packets a second, for each node | idle | the first 5 s | the next 25 |
 |---|--:|--:|--:|
 | before | 29 | 425 | 280 |
-| now | IDLE | FIRST | LONG |
+| now | 28 | 235 | 95 |
 
 The price is that one cut between two of 200 members may go unnoticed for 50 s of a long round, in place of 7. The dataflow's own sockets give up after 30 s, and a member that is cut off from all finds that at its next check.
 
