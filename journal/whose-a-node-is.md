@@ -58,5 +58,5 @@ CPU seconds of one node for a dump of 945,000 rows of others, two thirds of whic
 | the same | all, in 567,000 further rows | 9.3, and 12.7 while the visits were new |
 
 ## What it cannot tell
-A curator's correction of a *blank* record's link is not seen, since the release has other labels until it has been compared, which comes after the filter. That is an [open bug](../docs/known-issues.md#erasing), which 0.6 had too.
+A curator's correction of a *blank* record's link is not seen, since the release has other labels until it has been compared, which comes after the filter. 0.6 had that bug too, and it has been [mended since](judging-rows-as-they-hold.md).
 To refuse whenever a correction has cut *some* blank node from the person would stop every night of a source in which the person's address was ever replaced. The mend is to ask the memory of corrected structures before the person's link is dropped.

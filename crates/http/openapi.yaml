@@ -202,6 +202,7 @@ paths:
         - { name: graph, in: query, schema: { type: string }, description: Only the rows in the graph with this IRI. }
         - { name: state, in: query, schema: { $ref: "#/components/schemas/CorrectionState" } }
         - { name: orphaned, in: query, schema: { type: boolean }, description: "Only the added rows of records that their source has dropped, and that nothing links to. Not for a confined token." }
+        - { name: tagged, in: query, schema: { type: integer }, description: "With `orphaned`: those in the tagged version with this number, unless that has outlived a purge." }
         - { name: after, in: query, schema: { type: string }, description: The `next` of the page before. }
         - { name: limit, in: query, schema: { type: integer, default: 1000, maximum: 1000 } }
       responses:

@@ -1,12 +1,12 @@
-# An erased person returned by a key that was newer than the erasure
+# An erased person came back by a key that only a dump had given
 
 **Found by** an independent test of [the new filter](../whose-a-node-is.md).
 
-**How it showed.** A dump gave the person and a new IRI the same new health number, and the new IRI was published.
+**How it showed.** The ward changed an erased patient's health number. Another source then had that number under a new IRI, and was published.
 
-**Cause.** The filter knew only the values that `erase` had recorded.
+**Cause.** Only `erase` recorded keys, and the filter knew only the properties that an erased person had had.
 
-**Fix, in part.** An erasure also records that the property identifies. An IRI that has the value which the release gives the person, there or in the cluster, refuses the release.
-The value is not blocked from then on: a mistyped number would take another patient's blank node unasked. So it stays an [open bug](../../docs/known-issues.md#erasing) for a later release of another source.
+**Fix.** The first one refused only the release that gave the key to both, since a mistyped number that was recorded would have taken another patient's blank node unasked.
+Now a release [records the key](../judging-rows-as-they-hold.md#keys), as it does a new record, and such a key takes nobody by itself. The properties come from the latest version.
 
-**Test.** `no_answer_takes_an_iri_that_is_said_to_be_the_person_or_has_their_key` in `cli/tests/runs/erase_unsettled.rs`.
+**Test.** `a_key_that_only_a_release_has_shown_takes_nobody_until_an_admin_says_so` in `cli/tests/runs/erase_since.rs`, and the random hospitals.

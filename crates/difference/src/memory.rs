@@ -20,20 +20,20 @@ use crate::share::with_action;
 use crate::{Hasher, Labels, Watch};
 
 #[derive(Serialize, Deserialize)]
-struct Remembered {
+pub(crate) struct Remembered {
     shape: [u8; 8],
     /// A hash of the form's.
-    check: [u8; 16],
+    pub check: [u8; 16],
     /// The hashes of the labels.
-    nodes: Vec<[u8; 8]>,
+    pub nodes: Vec<[u8; 8]>,
     /// In the order of their ranks: how much each has in common with the one before, and the rest.
     labels: Vec<u8>,
     /// The positions of the rows that have been erased, in the order of the form. No filter would know them.
-    erased: Vec<u32>,
+    pub erased: Vec<u32>,
 }
 
 /// A masked row that a purge has erased: the id of its correction, and the hashes of a label and of the row without labels.
-type Cut = (String, [u64; 2]);
+pub(crate) type Cut = (String, [u64; 2]);
 
 /// The remembered structures of one source.
 #[derive(Default)]
@@ -58,7 +58,7 @@ pub struct Settled {
 }
 
 impl Form<'_> {
-    fn check(&self) -> [u8; 16] {
+    pub(crate) fn check(&self) -> [u8; 16] {
         IdentityHash::of(&[&self.hash.to_le_bytes()]).to_le_bytes()
     }
 
@@ -87,8 +87,8 @@ impl Remembered {
         Ok(Self { shape: form.shape.to_le_bytes(), check: form.check(), nodes, labels, erased: Vec::new() })
     }
 
-    /// The `structure` under these labels, given that its `form` is the same.
-    fn relabel(&self, structure: &Chunk, form: &Form) -> io::Result<Chunk> {
+    /// Its labels, by those of a structure with the same `form`.
+    pub fn labels_for<'a>(&self, form: &Form<'a>) -> io::Result<HashMap<&'a [u8], Vec<u8>>> {
         let plain = form.cipher(self.nodes[0], self.labels.clone());
         let rests: Vec<(usize, &[u8])> = postcard::from_bytes(&plain).map_err(io::Error::other)?;
         let old = rests.into_iter().scan(Vec::new(), |label, (same, rest)| {
@@ -96,8 +96,13 @@ impl Remembered {
             label.extend(rest);
             Some(label.clone())
         });
+        Ok(form.labels.iter().copied().zip(old).collect())
+    }
+
+    /// The `structure` under these labels, given that its `form` is the same.
+    fn relabel(&self, structure: &Chunk, form: &Form) -> io::Result<Chunk> {
         let erased = BTreeSet::from_iter(self.erased.iter().map(|at| form.rows[*at as usize]));
-        let old = HashMap::<_, _>::from_iter(form.labels.iter().copied().zip(old));
+        let old = self.labels_for(form)?;
         Ok(chunk_of(
             quads(structure)
                 .filter(|it| !erased.contains(it))

@@ -41,6 +41,8 @@ pub(crate) struct Asker<'a> {
     pub caller: Option<&'a Caller>,
     pub draft: &'a InDraft,
     pub only_orphans: bool,
+    /// The version, if it is not the latest. It is read as a purge would keep it.
+    pub tagged: Option<u64>,
 }
 
 impl Asker<'_> {
@@ -51,7 +53,14 @@ impl Asker<'_> {
         after: u64,
         take: impl FnMut(Correction) -> bool + Send,
     ) -> Result<(), Error> {
-        let reader = self.reads.versions.open(self.draft.wanted(None)).await?;
+        let (versions, catalog) = (&self.reads.versions, self.uploads.node.consensus.local());
+        let reader = match self.tagged {
+            // The records of its batches tell nothing any more.
+            Some(version) if catalog.outlived(version).is_some() => return Ok(()),
+            Some(version) => versions.open_in(&catalog, Some(catalog.closure_for_tag(version)))?,
+            None => versions.open(self.draft.wanted(None)).await?,
+        };
+        drop(catalog);
         let sources = &self.uploads.sources(&self.uploads.node.consensus.local(), self.draft.name()).await?;
         let graph = graph.map(|iri| if means_unnamed_graph(iri) { UNNAMED_GRAPH } else { iri });
         let is_open =
@@ -62,7 +71,14 @@ impl Asker<'_> {
             .versions
             .corrections(
                 &reader,
-                Corrected { sources, shows, knows, after, only_orphans: self.only_orphans },
+                Corrected {
+                    sources,
+                    shows,
+                    knows,
+                    after,
+                    only_orphans: self.only_orphans,
+                    is_earlier: self.tagged.is_some(),
+                },
                 take,
             )
             .await
@@ -79,13 +95,14 @@ struct ListOptions {
     limit: Option<usize>,
     #[serde(default)]
     orphaned: bool,
+    tagged: Option<u64>,
 }
 
 async fn list(
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Query(ListOptions { graph, state, after, limit, orphaned }): Query<ListOptions>,
+    Query(ListOptions { graph, state, after, limit, orphaned, tagged }): Query<ListOptions>,
     draft: InDraft,
 ) -> Result<Json<Corrections>, Problem> {
     if orphaned && caller.is_confined() {
@@ -93,6 +110,12 @@ async fn list(
             StatusCode::FORBIDDEN,
             "`orphaned` goes by the links in all graphs, so a confined token cannot ask for it",
         ));
+    }
+    if let Some(version) = tagged {
+        let has_tag = uploads.node.catalog().await?.settings.tags().values().any(|it| *it == version);
+        if !orphaned || !has_tag {
+            return Err(Problem::not_found("`tagged` needs `orphaned`, and a version that has a tag"));
+        }
     }
     let (node, mut page, limit) =
         (&uploads.node, Corrections::default(), limit.unwrap_or(PAGE_MAX).clamp(1, PAGE_MAX));
@@ -126,6 +149,7 @@ async fn list(
         caller: Some(&caller),
         draft: &draft,
         only_orphans: orphaned,
+        tagged,
     };
     asker.for_each(graph.as_deref(), sequence, take).await?;
     Ok(Json(page))

@@ -8,8 +8,8 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tessera_catalog::{Catalog, Command, Outcome, Protection, Refusal};
 use tessera_consensus::{GuardCheck, guarded};
-use tessera_ingest::Uploads;
 use tessera_ingest::erasures::same_erasures;
+use tessera_ingest::{Filter, Uploads};
 use tessera_node::Error;
 use tokio::task::spawn_blocking;
 
@@ -43,30 +43,45 @@ pub(crate) async fn under_same_guards(
 }
 
 impl Publication<'_> {
-    /// Refuses a draft that brings a blocked term into its `preview`, or may undo an erasure. Its changes may be older than either.
-    pub async fn check_blocks(&self, catalog: &Arc<Catalog>, preview: u64) -> Result<(), Problem> {
+    /// Refuses a draft that brings something of a blocked term into its `preview`, or may undo an erasure. Its changes may be older than either.
+    /// An earlier try may have `checked` so many of them under a filter.
+    pub async fn check_blocks(
+        &self,
+        catalog: &Arc<Catalog>,
+        preview: u64,
+        checked: &mut Option<(Arc<Filter>, usize)>,
+    ) -> Result<(), Problem> {
         if self.uploads.may_undo_erasure(catalog, self.name).await? {
             return Err(self.refusal(
                 "it withdraws a deletion or replacement, which could bring back somebody who has been erased since. \
                  Discard it, and send the earlier data again without that person",
             ));
         }
-        let rows = self.uploads.blocked_rows_of_draft(catalog, self.name).await?;
+        let (filter, changes) = (self.uploads.filter(catalog), catalog.draft(self.name)?.changes.len());
+        if checked.as_ref().is_some_and(|it| it.0.is_same(&filter) && it.1 == changes) {
+            return Ok(());
+        }
+        let mut rows = self.uploads.suspects_of_draft(catalog, self.name).await?;
         if rows.is_empty() {
+            *checked = Some((filter, changes));
             return Ok(());
         }
         let reader = self.reads.versions.open_in(&self.node.consensus.local(), Some(preview))?;
         let find = move || {
             let triples = Vec::from_iter(rows.iter().map(|row| row.triple.each_ref().map(Vec::as_slice)));
-            let mut held = None;
-            reader.for_graphs_holding(&triples, |triple, graphs| {
-                held = held.or(graphs.first().and(Some(triple)))
-            })?;
-            Ok::<_, Error>(triples.iter().position(|it| Some(*it) == held).map(|at| rows[at].term.clone()))
+            let mut holders = Vec::new();
+            reader.for_graphs_holding(&triples, |_, graphs| holders.push(graphs))?;
+            let mut holders = holders.into_iter();
+            rows.retain(|row| holders.next().is_some_and(|it| row.is_in(&it)));
+            Ok::<_, Error>(rows)
         };
-        let Some(term) = spawn_blocking(find).await.map_err(Problem::internal)?? else { return Ok(()) };
+        let held = spawn_blocking(find).await.map_err(Problem::internal)??;
+        let Some(what) = Box::pin(self.uploads.objection_to(&held, Some(self.name), self.force)).await?
+        else {
+            return Ok(());
+        };
         Err(self.refusal(&format!(
-            "it brings {term:.200}, which is blocked. Delete that term's triples in the draft, as `tessera erase` does"
+            "it brings {what}. Send its release to the draft again, or delete that term's triples there, as `tessera erase` does"
         )))
     }
 

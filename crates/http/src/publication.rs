@@ -44,6 +44,7 @@ struct Tries {
     checked_withdrawals: (usize, u64),
     checked_edits: (usize, u64),
     checked_losses: usize,
+    checked_blocks: Option<(Arc<tessera_ingest::Filter>, usize)>,
     checked_corrections: (usize, u64),
 }
 
@@ -268,7 +269,7 @@ impl Publication<'_> {
         if made != Some((checked.base, checked.changes.len())) {
             return Ok(None);
         }
-        self.check_blocks(&catalog, preview).await?;
+        self.check_blocks(&catalog, preview, &mut tries.checked_blocks).await?;
         let (has_caught_up, failing) =
             (now.has_caught_up(now.draft(self.name)?), tries.catches_up.then_some(&mut tries.failing));
         let mut objections = Vec::new();

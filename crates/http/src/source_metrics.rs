@@ -51,6 +51,7 @@ impl ConflictCount {
                 caller: None,
                 draft: &InDraft::default(),
                 only_orphans: false,
+                tagged: None,
             },
             0,
         );

@@ -59,6 +59,7 @@ pub(crate) async fn list(
             caller: caller.is_confined().then_some(&caller),
             draft: &draft,
             only_orphans: false,
+            tagged: None,
         };
         asker.for_each(graph.as_deref(), 0, count).await?;
     }

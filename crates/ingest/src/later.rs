@@ -1,24 +1,26 @@
 //! Finds the terms that erasures and [releases](crate::sieve) have shown to be an erased person's. The filter has only their hashes, so the
 //! holders of the chunks look for those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_api::Setting;
-use tessera_catalog::Catalog;
+use tessera_catalog::{Catalog, FileId};
 use tessera_node::priority::spawn_in_background;
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
-use tessera_rdf::erasure::{ALIAS_STEP, waypoint_iri};
+use tessera_rdf::erasure::{ALIAS_STEP, Key, waypoint_iri};
 use tessera_rdf::{Chunk, Kind};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Uploads;
 use crate::filter::{Filter, Marks};
 use crate::holders::{Holders, ReadsChunk, serve};
 
 /// One such term that some batch still has.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LaterTerm {
     /// The person.
     pub owner: String,
@@ -33,6 +35,15 @@ pub struct LaterTerm {
 }
 
 type OwnedList = ((String, bool), Arc<Setting>);
+/// What each chunk has, by its file and its offset there.
+type ByChunk = HashMap<(FileId, Option<u32>), Vec<LaterTerm>>;
+
+/// One erasure asks for the same people many times, and then for their aliases.
+const SEARCHES_KEPT: usize = 4;
+
+/// The last searches, each by a hash of what it was for. Chunks never change, so one that is repeated reads only the new ones.
+#[derive(Default)]
+pub(crate) struct LastSearches(Mutex<VecDeque<(u128, ByChunk)>>);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Find {
@@ -66,19 +77,25 @@ impl Find {
         let filter_of = |lists: &[OwnedList]| Filter::of(lists.iter().map(|it| it.1.clone()), Vec::new());
         let (all, mut of_owners, mut found) = (filter_of(&self.lists), BTreeMap::new(), Vec::new());
         let has_waypoints = |steps: &&String| !all.marks(waypoint_iri(steps, b"").as_bytes()).is_empty();
-        let steps = Vec::from_iter(self.open_steps.iter().filter(has_waypoints).map(Some).chain([None]));
-        let named = chunk.terms.iter().filter(|it| Kind::of(it) != Kind::Blank);
-        for (term, steps) in named.flat_map(|term| steps.iter().map(move |steps| (term, *steps))) {
-            let entry = steps.map_or_else(|| term.to_vec(), |it| waypoint_iri(it, term).into_bytes());
-            for lists in self.lists.chunk_by(|a, b| a.0 == b.0).take_while(|_| !all.marks(&entry).is_empty())
-            {
-                let marks = of_owners.entry(&lists[0].0).or_insert_with(|| filter_of(lists)).marks(&entry);
-                if !marks.is_empty()
-                    && (steps.is_some() || !marks.contains(Marks::WAYPOINT) || marks.contains(Marks::RECORD))
-                {
-                    let ((owner, is_confined), term) =
-                        (lists[0].0.clone(), String::from_utf8_lossy(term).into_owned());
-                    found.push(LaterTerm { owner, term, marks, is_confined, steps: steps.cloned() });
+        let named = Vec::from_iter(chunk.terms.iter().filter(|it| Kind::of(it) != Kind::Blank));
+        for steps in self.open_steps.iter().filter(has_waypoints).map(Some).chain([None]) {
+            let waypoints = steps
+                .map(|steps| Vec::from_iter(named.iter().map(|it| Key::of_waypoint(steps, it).iri_bytes())));
+            let entries =
+                waypoints.as_ref().map_or(named.clone(), |all| all.iter().map(|it| &it[..]).collect());
+            for at in all.positions_among(&entries) {
+                for lists in self.lists.chunk_by(|a, b| a.0 == b.0) {
+                    let marks =
+                        of_owners.entry(&lists[0].0).or_insert_with(|| filter_of(lists)).marks(entries[at]);
+                    if !marks.is_empty()
+                        && (steps.is_some()
+                            || !marks.contains(Marks::WAYPOINT)
+                            || marks.contains(Marks::RECORD))
+                    {
+                        let ((owner, is_confined), term) =
+                            (lists[0].0.clone(), String::from_utf8_lossy(named[at]).into_owned());
+                        found.push(LaterTerm { owner, term, marks, is_confined, steps: steps.cloned() });
+                    }
                 }
             }
         }
@@ -111,12 +128,29 @@ impl Uploads {
         while let Some(page) = pages.next().await? {
             chunks.extend(page.iter().flat_map(|(_, it)| &it.chunks));
         }
+        let names = Vec::from_iter(lists.iter().map(|(owner, list)| (owner, &list.name)));
+        let search = xxh3_128(format!("{names:?} {open_steps:?}").as_bytes());
+        let place = |it: &tessera_catalog::Chunk| (it.file, it.part.map(|it| it.offset));
+        let (mut all, searches) = (ByChunk::new(), &self.last_searches.0);
+        {
+            let (present, mut searches) =
+                (HashSet::<_>::from_iter(chunks.iter().map(place)), searches.lock());
+            // What a purge has erased goes from here too.
+            searches.iter_mut().for_each(|it| it.1.retain(|place, _| present.contains(place)));
+            all.extend(searches.iter().filter(|it| it.0 == search).flat_map(|it| it.1.clone()));
+        }
+        chunks.retain(|it| !all.contains_key(&place(it)));
         let nodes = &Vec::from_iter(catalog.usable_nodes());
         let tasks = chunks.iter().map(|it| (it.file, it.triples)).collect();
         let find =
             |at: usize| Find { lists: lists.clone(), open_steps: open_steps.clone(), chunk: chunks[at] };
         let found =
             Holders { node, catalog, nodes, at_once: node.config.workers }.ask_any(tasks, find).await?;
-        Ok(found.into_iter().flatten().collect())
+        all.extend(chunks.iter().map(place).zip(found));
+        let (terms, mut searches) = (all.values().flatten().cloned().collect(), searches.lock());
+        searches.retain(|it| it.0 != search);
+        searches.push_front((search, all));
+        searches.truncate(SEARCHES_KEPT);
+        Ok(terms)
     }
 }

@@ -40,6 +40,7 @@ mod record;
 mod refill;
 mod release;
 mod remembering;
+mod returning;
 pub mod salvage;
 mod scratch;
 mod seal;
@@ -65,7 +66,6 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
-pub use self::blocking::BlockedRow;
 pub use self::confinement::Graphs;
 pub use self::corrections::{AskClosures, CorrectedStructure};
 pub use self::filter::{Filter, Marks};
@@ -74,6 +74,7 @@ pub use self::later::LaterTerm;
 use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
 pub use self::release::{Body, Located, Sender, Whereabouts};
+pub use self::returning::SuspectRow;
 pub use self::shared::Uploads;
 pub use self::sieve::FindRows;
 pub use self::sources::is_linked;
@@ -277,6 +278,8 @@ impl Uploads {
             find_graphs,
             find_ages,
             find_rows,
+            last_searches: Default::default(),
+            identifying: Default::default(),
             ask_closures,
             named_labels: corrections::NamedLabels::default(),
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),

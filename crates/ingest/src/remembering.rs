@@ -12,7 +12,7 @@ use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_api::{GraphPatterns, HashedMasks};
 use tessera_catalog::{Catalog, Chunk as Stored};
-use tessera_difference::{Labels, Memory, scopes, structures};
+use tessera_difference::{Forms, Labels, Memory, scopes, structures};
 use tessera_node::Error;
 use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, graph_hash};
 use tessera_writes::{Masks, Sources};
@@ -27,8 +27,15 @@ const CHUNKS_AT_ONCE: usize = 16;
 
 /// That for the next release of a `graph`, which perhaps `resets` its edits. What a purge has found in the head counts first, since an
 /// erasure may have changed a structure since its edit. So a purge looks at what is remembered without the `edits`.
-pub(crate) fn memory_of(sources: &Sources, graph: &str, resets: bool, edits: bool) -> Result<Memory, Error> {
+/// What the filter has just `left` of some structures counts before either.
+pub(crate) fn memory_of(
+    sources: &Sources,
+    graph: &str,
+    (resets, edits): (bool, bool),
+    left: &[Chunk],
+) -> Result<Memory, Error> {
     let (mut memory, all) = (Memory::default(), sources.remembered(graph_hash(graph)));
+    left.iter().try_for_each(|it| memory.remember(it)).map_err(Error::internal)?;
     let mut records =
         Vec::from_iter(all.filter(|it| !it.0.structures.is_empty() && (edits || it.0.notes.is_none())));
     records.sort_by_key(|it| it.0.notes.is_some());
@@ -37,6 +44,17 @@ pub(crate) fn memory_of(sources: &Sources, graph: &str, resets: bool, edits: boo
         memory.read(&record, is_ended || resets).map_err(Error::internal)?;
     }
     Ok(memory)
+}
+
+/// Those of the corrected structures of a `graph` whose edits hold.
+pub(crate) fn forms_of(sources: &Sources, graph: &str) -> Result<Forms, Error> {
+    let mut forms = Forms::default();
+    for (record, _) in sources.remembered(graph_hash(graph)).filter(|it| !it.1 && !it.0.structures.is_empty())
+    {
+        let record = BASE64_STANDARD.decode(&record.structures).map_err(Error::internal)?;
+        forms.read(&record).map_err(Error::internal)?;
+    }
+    Ok(forms)
 }
 
 /// What the record of a release of the `graph` is to get.
@@ -246,7 +264,7 @@ pub(crate) async fn at_purge(
             let is_sought = |scope: &u64| sought.is_anywhere || sought.scopes.contains(scope);
             let (found, scopes) =
                 find((uploads, catalog), &head, (&sought.corrected, &sought.edited), is_sought).await?;
-            let mut memory = memory_of(&place.sources, &graph, false, false)?;
+            let mut memory = memory_of(&place.sources, &graph, (false, false), &[])?;
             let (sought, filter, draft) = (sought.clone(), uploads.filter(catalog), place.draft.clone());
             let mut in_live = std::mem::take(&mut live);
             let remember = move || {

@@ -24,6 +24,8 @@ pub struct Uploads {
     pub(crate) find_graphs: crate::reach::FindGraphs,
     pub(crate) find_ages: crate::fold::FindAges,
     pub(crate) find_rows: crate::FindRows,
+    pub(crate) last_searches: crate::later::LastSearches,
+    pub(crate) identifying: parking_lot::Mutex<crate::sieve::Identifying>,
     pub(crate) ask_closures: crate::AskClosures,
     pub(crate) named_labels: crate::corrections::NamedLabels,
     pub(crate) turns: Turns,

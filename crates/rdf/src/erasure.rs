@@ -2,7 +2,10 @@
 
 use crate::IdentityHash;
 
-const TYPE: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+/// `rdf:type`
+pub const TYPE: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+/// The class of the properties of which one value is a key.
+pub const INVERSE_FUNCTIONAL: &[u8] = b"<http://www.w3.org/2002/07/owl#InverseFunctionalProperty>";
 
 /// The predicates and objects by which a subject is a class or a concept of a vocabulary, and so nobody's record. `None` is any object.
 pub const CLASS_SIGNS: [(&[u8], Option<&[u8]>); 5] = [
@@ -66,14 +69,40 @@ impl Key {
         Self::EMPTY.then([b"identifying", predicate, b""])
     }
 
+    /// All that the filter needs to know a person by one `value` of an inverse functional property. The whole key comes last.
+    pub fn of_person(predicate: &[u8], value: &[u8]) -> [Self; 4] {
+        let key = Self::EMPTY.with(0, predicate, value);
+        [Self::sign_of(predicate), Self::sign_of_identifying(predicate), key, key.end(true)]
+    }
+
     /// The IRI under which the filter has it.
     pub fn iri(self) -> String {
-        format!("<urn:tessera:key:{:032x}>", self.0)
+        String::from_utf8_lossy(&self.iri_bytes()).into_owned()
+    }
+
+    /// The same, for each term of a chunk.
+    pub fn iri_bytes(self) -> [u8; 50] {
+        let mut iri = *b"<urn:tessera:key:00000000000000000000000000000000>";
+        for (place, digit) in iri.iter_mut().rev().skip(1).take(32).enumerate() {
+            *digit = b"0123456789abcdef"[(self.0 >> (4 * place)) as usize & 15];
+        }
+        iri
+    }
+
+    /// See [`waypoint_iri`].
+    pub fn of_waypoint(steps: &str, node: &[u8]) -> Self {
+        Self::EMPTY.then([b"path", steps.as_bytes(), node])
     }
 }
 
 /// The IRI under which the filter has a *waypoint*: a `node` to which some first `steps` of a path have led from an erased person,
 /// and from which that path goes on. Without a node, it says that those steps have a waypoint.
 pub fn waypoint_iri(steps: &str, node: &[u8]) -> String {
-    Key::EMPTY.then([b"path", steps.as_bytes(), node]).iri()
+    Key::of_waypoint(steps, node).iri()
+}
+
+#[test]
+fn the_iri_of_a_key_is_that_of_earlier_releases() {
+    let key = Key::sign_of(b"<x:number>");
+    assert_eq!([key.iri(), Key(10).iri()], [key.0, 10].map(|it| format!("<urn:tessera:key:{it:032x}>")));
 }

@@ -91,13 +91,24 @@ fn row(
 }
 
 /// Warns of corrections that have outlived their records, since those may be an erased person's. Says whether there are none.
-pub fn has_no_orphans(client: &tessera_client::Client) -> anyhow::Result<bool> {
+pub fn has_no_orphans(client: &tessera_client::Client, tagged: Option<u64>) -> anyhow::Result<bool> {
     let options = [("orphaned", "true"), ("limit", "20")];
-    let page: Corrections = client.call(Method::GET, &["corrections"], |it| it.query(&options))?;
+    let page: Corrections = match client
+        .call(Method::GET, &["corrections"], |it| it.query(&options).query(&[("tagged", tagged)]))
+    {
+        Err(_) if tagged.is_some() && !client.tags()?.values().any(|it| Some(*it) == tagged) => {
+            return Ok(true);
+        }
+        page => page?,
+    };
+    let (place, further) = match tagged {
+        Some(version) => (format!(" in the tagged version {version}"), ""),
+        None => (String::new(), ", and delete the other triples. `tessera corrections --orphaned` lists all"),
+    };
     if !page.corrections.is_empty() {
         eprintln!(
-            "warning: these corrections stay, and are about records that their sources have dropped, so nothing says whose they are. \
-             Erase the subjects that may be this person's, which reaches the tags too, and delete the other triples. `tessera corrections --orphaned` lists all:"
+            "warning: these corrections stay{place}, and are about records that their sources have dropped, so nothing says whose they are. \
+             Erase the subjects that may be this person's, which reaches the tags too{further}:"
         );
     }
     for correction in &page.corrections {

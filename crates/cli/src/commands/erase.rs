@@ -129,7 +129,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         );
         return erase(args, asked);
     }
-    is_whole &= super::corrections::has_no_orphans(&client)?;
+    is_whole &= have_no_orphans(&client, &tags)?;
     if args.no_purge {
         // This also gives each draft a base without the triples.
         let Found { live, drafts, .. } = search(
@@ -172,6 +172,12 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         super::tag::kept_by_purge(&client)?
     ));
     Ok(())
+}
+
+/// For the latest version, and for those with `tags`.
+fn have_no_orphans(client: &Client, tags: &BTreeSet<u64>) -> anyhow::Result<bool> {
+    let mut versions = [None].into_iter().chain(tags.iter().copied().map(Some));
+    versions.try_fold(true, |so_far, it| Ok(super::corrections::has_no_orphans(client, it)? && so_far))
 }
 
 /// Fails for those of the `terms` that no batch has, and that no erasure has found. It matters whether anything `is_asserted` about the others.

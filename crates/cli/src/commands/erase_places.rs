@@ -67,6 +67,12 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// Tells all places some further `leads`.
+    pub fn follow(&mut self, leads: impl IntoIterator<Item = Lead>) -> anyhow::Result<()> {
+        self.leads.extend(leads);
+        self.reach([])
+    }
+
     /// A place goes by the records that it finds itself, but by names and keys only once it is told them.
     fn size(&self) -> [usize; 2] {
         let keys = self.leads.iter().filter(|it| matches!(it.kind, LeadKind::Key(_)));
@@ -99,9 +105,9 @@ impl Search<'_> {
             }
             Place::Earlier(earlier) => asking.earlier = Some(earlier),
         }
-        // A version that will be dropped loses nothing itself, so it only shows what is certain.
+        // A version that will be dropped loses nothing itself, so it takes only what is certain, and lists the rest.
         if matches!(asking.earlier, Some(Earlier::Kept(_))) {
-            asking.choice = Some(Unclear::Keep);
+            asking.choice = self.choice.filter(|it| *it == Unclear::Keep);
         }
         let found = mentions(client, &self.terms, (&self.leads, &(self.spared | &own.spared)), asking)?;
         if matches!(asking.earlier, Some(Earlier::Tagged(_))) && self.choice == Some(Unclear::Keep) {

@@ -7,6 +7,7 @@
 //! | and that somebody else's path leads to today | not the person's |
 //! | and that somebody else's path leads to in a tag | unclear |
 //! | and that would take triples from today's places | unclear |
+//! | by no path, and that has triples today or in a tag | [unclear](super::erase_formerly), unless it has that link with somebody else now |
 //! | as an alias, even if the person is gone, since the correction may be gone too | unclear |
 //! | otherwise | the person's |
 //!
@@ -17,6 +18,7 @@ use std::collections::BTreeSet;
 use tessera_api::{Lead, LeadKind, Mentions};
 use tessera_client::Client;
 
+use super::erase_formerly::formerly_linked;
 use super::erase_places::{Place, Search, Searched};
 use super::erase_requests::{Earlier, Unclear, merge};
 use crate::exit::bad_input;
@@ -68,6 +70,7 @@ pub fn search(
         };
         let mut all = search_today()?;
         let mut others = if choice == Some(Unclear::Keep) { shared_today(&all) } else { BTreeSet::new() };
+        let mut unclear = Vec::new();
         if let Past::Tags(tags) = past
             && others.is_subset(&spared)
         {
@@ -75,17 +78,25 @@ pub fn search(
             let kept =
                 kept_versions(&all, terms).into_iter().filter(|it| !tags.contains(it)).map(Earlier::Kept);
             all.reach(kept.chain(tags.iter().copied().map(Earlier::Tagged)).map(Place::Earlier))?;
+            match (choice, formerly_linked(&all)?) {
+                (Some(Unclear::Erase), (leads, _)) => all.follow(leads)?,
+                (_, (_, quads)) => unclear = quads,
+            }
             if Doubts::of(&all, &known).is_some() {
                 // What a write has linked meanwhile is not only in the past.
                 let known = search_today()?.nodes().into_iter().cloned().collect();
-                others = Doubts::of(&all, &known).map_or(Ok(others), |it| it.settle(choice, outcome))?;
+                let listed = all.today().flat_map(|it| &it.unclear).chain(&unclear);
+                others =
+                    Doubts::of(&all, &known).map_or(Ok(others), |it| it.settle(choice, listed, outcome))?;
             }
             // Only today's places can show that what a tag gives to somebody else is the person's after all.
             others.extend(all.places.iter().flat_map(|it| it.spared.difference(&known)).cloned());
         }
         others.retain(|it| !terms.contains(it));
         if others.is_subset(&spared) {
-            return Ok(Found::of(all.places, terms, spared));
+            let mut found = Found::of(all.places, terms, spared);
+            merge(&mut found.live.unclear, unclear);
+            return Ok(found);
         }
         spared.append(&mut others);
     }
@@ -134,15 +145,23 @@ impl Doubts {
         (!of_others.is_empty() || !unclear.is_empty()).then_some(Self { of_others, unclear, quads })
     }
 
-    /// Gives the nodes to spare.
-    fn settle(self, choice: Option<Unclear>, outcome: &str) -> anyhow::Result<BTreeSet<String>> {
+    /// Gives the nodes to spare. The `choice` would also decide about some `others`, which are shown too.
+    fn settle<'a>(
+        self,
+        choice: Option<Unclear>,
+        others: impl Iterator<Item = &'a Vec<String>>,
+        outcome: &str,
+    ) -> anyhow::Result<BTreeSet<String>> {
         match choice {
             Some(Unclear::Keep) => Ok(&self.of_others | &self.unclear),
             // The doubts that are left without those come up again.
             _ if !self.of_others.is_empty() => Ok(self.of_others),
             Some(Unclear::Erase) => Ok(BTreeSet::new()),
             None => {
-                self.quads.iter().for_each(|quad| eprintln!("{quad} ."));
+                self.quads
+                    .into_iter()
+                    .chain(others.map(|it| it.join(" ")))
+                    .for_each(|quad| eprintln!("{quad} ."));
                 Err(bad_input(format!(
                     "{outcome}, as only an earlier version links these terms with {}. Those may be the person's, or the link \
                      may have been wrong. Say --unclear keep or --unclear erase",

@@ -14,6 +14,7 @@ mod demo;
 mod draft;
 mod erase;
 mod erase_filter;
+mod erase_formerly;
 mod erase_places;
 mod erase_requests;
 mod erase_search;

@@ -9,6 +9,7 @@ use tessera_testkit::cluster::Cluster;
 
 use super::erase::{erase, save};
 use super::erase_releases::release;
+use super::erase_unsettled::assert_unsettled;
 use super::purge::files_with;
 use super::{TESSERA, sorted_lines};
 
@@ -93,6 +94,12 @@ impl Hospital {
                 (twist == Twist::WrongAlias && is_early)
                     .then(|| format!("{name} {SAME_AS} <x:{neighbour}self> .")),
             );
+            rows.extend((night == LAST_NIGHT).then(|| format!("{name} <x:number> \"{own}later\" .")));
+            // No path leads to a letter.
+            if twist == Twist::Dropped {
+                rows.push(format!("<x:{own}letter> <x:about> {name} ."));
+                lab.push(format!("<x:{own}letter> <x:says> \"{own}letter\" ."));
+            }
             lab.extend([
                 format!("<x:{own}donor> <x:number> \"{own}number\" ."),
                 format!("<x:{own}sample0> <x:in> _:{own}box ."),
@@ -194,6 +201,24 @@ impl Hospital {
         assert_eq!(files_with(&cluster.data(0), &mark(self.person)), [] as [PathBuf; 0], "{self:?}");
     }
 
+    /// Under the number that the last night has given them, and in a draft that is older than the link to its record.
+    fn check_stays_out(&self, cluster: &Cluster) {
+        let own = mark(self.person);
+        if self.twist != Twist::Dropped {
+            assert_unsettled(
+                cluster,
+                "new?graph=x:new",
+                &format!(":new :number '{own}later' ."),
+                &["<x:new>"],
+            );
+        }
+        let rows = [format!(":late :says '{own}' ."), format!(":late :result :more . :more :says '{own}' .")];
+        release(cluster, "late?graph=x:late&draft=late", &rows[self.seed as usize % 2]);
+        release(cluster, "link?graph=x:link", &format!(":late :patient :{own}self . :a :b :c ."));
+        let said = cluster.command(&["draft", "publish", "late"]).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&said).contains("brings <x:late>"), "{self:?}");
+    }
+
     /// Gives the lines of the last version.
     fn live(&self, erases_first: bool) -> Vec<String> {
         let cluster = Cluster::start(TESSERA, 1);
@@ -222,6 +247,7 @@ impl Hospital {
         }
         self.check_all(&cluster, LAST_NIGHT);
         drafts.iter().for_each(|(name, _)| drop(cluster.tessera(&["draft", "publish", name])));
+        self.check_stays_out(&cluster);
         self.check(&cluster, &[], &[self.rows(LAST_NIGHT), self.drafted()].concat().concat())
     }
 }

@@ -6,10 +6,10 @@ use super::TESSERA;
 use super::erase::{assert_ends, erase};
 use super::erase_releases::{asserted, release};
 
-const OWL: &str = "PREFIX owl: <http://www.w3.org/2002/07/owl#>";
+pub const OWL: &str = "PREFIX owl: <http://www.w3.org/2002/07/owl#>";
 
 /// A cluster that has had a `first` release of the ward, from which Ben has been erased.
-fn without_ben(paths: &[&str], first: &str, options: &[&str]) -> Cluster {
+pub fn without_ben(paths: &[&str], first: &str, options: &[&str]) -> Cluster {
     let cluster = Cluster::start(TESSERA, 1);
     cluster.tessera(&[&["admin", "owns", "--prefix", "=x:"], paths].concat());
     release(&cluster, "first?graph=x:ward", &format!("{OWL} {first}"));
@@ -27,7 +27,7 @@ pub fn assert_unsettled(cluster: &Cluster, id: &str, text: &str, words: &[&str])
     assert_eq!(asserted(cluster, &[]), before);
 }
 
-fn has(cluster: &Cluster, word: &str) -> bool {
+pub fn has(cluster: &Cluster, word: &str) -> bool {
     asserted(cluster, &[]).concat().contains(word)
 }
 

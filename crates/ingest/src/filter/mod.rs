@@ -107,6 +107,17 @@ impl Filter {
         seen.map(|it| it.0).fold(self.rewritten, u64::wrapping_add) as u32
     }
 
+    /// Those that a `draft` has had since the live lists last changed, as its own have come.
+    pub(crate) fn drifts_since_live_changed(&self, draft: &str) -> Vec<u32> {
+        let is_own = |it: &&Arc<Setting>| Scope::of(it).is_some_and(|it| it.draft.as_deref() == Some(draft));
+        let mut own = Vec::from_iter(self.lists.iter().filter(is_own));
+        own.sort_by_key(|it| it.number);
+        let mut all = vec![self.drift(None)];
+        own.iter()
+            .for_each(|it| all.push(all[all.len() - 1].wrapping_add(xxh3_64(it.name.as_bytes()) as u32)));
+        all
+    }
+
     fn indexes(&self) -> &Indexes {
         self.indexes.get_or_init(|| Indexes::of(self.lists.iter().filter_map(|it| List::of(it))))
     }
@@ -120,6 +131,15 @@ impl Filter {
     pub fn marks(&self, term: &[u8]) -> Marks {
         let entries = self.indexes().by_key.iter().flat_map(|it| it.find(SipHash(it.key).of(term), term));
         entries.map(|it| it.marks).collect()
+    }
+
+    /// The positions of those of some `terms` that have any.
+    pub(crate) fn positions_among(&self, terms: &[&[u8]]) -> BTreeSet<usize> {
+        let found = self.indexes().by_key.iter().flat_map(|index| {
+            let hashes = SipHash(index.key).of_each(terms.iter().copied()).into_iter().enumerate();
+            hashes.filter(|&(at, first)| !index.find(first, terms[at]).is_empty())
+        });
+        found.map(|it| it.0).collect()
     }
 
     /// The first steps of its paths, from which those go on.

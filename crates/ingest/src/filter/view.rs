@@ -1,11 +1,12 @@
 //! The filter as one write meets it: in its draft or live, and in each of its graphs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hashbrown::HashMap;
 use tessera_api::OwningPath;
 use tessera_catalog::{Catalog, Protection};
+use tessera_rdf::erasure::Key;
 use tessera_rdf::{Chunk, Terms};
 use tessera_writes::belonging::{Answer, Entry, Known, Owner, Sighted, sight};
 
@@ -19,6 +20,8 @@ pub(crate) struct View {
     pub filter: Arc<Filter>,
     pub draft: Option<String>,
     pub protection: Arc<Protection>,
+    /// The inverse functional properties of the latest version. They add to those that erasures have met.
+    pub identifying: Arc<BTreeSet<Vec<u8>>>,
 }
 
 impl PartialEq for View {
@@ -30,7 +33,7 @@ impl PartialEq for View {
 
 impl View {
     pub fn of(filter: Arc<Filter>, catalog: &Catalog, draft: Option<String>) -> Self {
-        Self { filter, draft, protection: catalog.settings.protection().clone() }
+        Self { filter, draft, protection: catalog.settings.protection().clone(), identifying: Arc::default() }
     }
 
     /// See [`Filter::drift`].
@@ -46,18 +49,23 @@ impl View {
                     && graphs.clone().any(|it| scope.has(it, &self.protection))
             })
         });
-        InScopes { filter: &self.filter, holds: holds.collect() }
+        InScopes { filter: &self.filter, holds: holds.collect(), view: Some(self) }
+    }
+
+    /// Without the lists of releases.
+    pub fn of_operators(&self) -> InScopes<'_> {
+        InScopes { view: Some(self), ..self.filter.of_operators() }
     }
 
     /// [Sights](sight) each row of a `chunk` by what holds in its graph. Gives the stopped rows in order, and any leads.
     pub fn sight(&self, chunk: &Chunk) -> (Vec<(usize, u32)>, Vec<Chunk>) {
         let (mut alike, mut all) = (BTreeMap::<_, Vec<_>>::new(), (Vec::new(), Vec::new()));
         let graphs = chunk.changes().map(|it| it.1).filter(|_| !self.filter.is_empty());
-        for graph in std::collections::BTreeSet::from_iter(graphs) {
+        for graph in BTreeSet::from_iter(graphs) {
             alike.entry(self.within([&*chunk.graph_iri(graph)].into_iter()).holds).or_default().push(graph);
         }
         for (holds, graphs) in alike {
-            let known = InScopes { filter: &self.filter, holds };
+            let known = InScopes { filter: &self.filter, holds, view: Some(self) };
             let Sighted { stopped, leads } = sight(chunk, &known, |it| graphs.binary_search(&it).is_ok());
             all.0.extend(stopped);
             all.1.extend(Some(leads).filter(|it| !it.is_empty()));
@@ -72,12 +80,18 @@ pub(crate) struct InScopes<'a> {
     filter: &'a Filter,
     /// For each scope.
     holds: Vec<bool>,
+    /// That of a write, to which an erased label is a record.
+    view: Option<&'a View>,
 }
 
 impl Filter {
     /// Without the lists of releases.
     pub(crate) fn of_operators(&self) -> InScopes<'_> {
-        InScopes { filter: self, holds: self.indexes().scopes.iter().map(Option::is_none).collect() }
+        InScopes {
+            filter: self,
+            holds: self.indexes().scopes.iter().map(Option::is_none).collect(),
+            view: None,
+        }
     }
 
     /// The key and the hash of an `owner` that it has given.
@@ -93,10 +107,11 @@ impl InScopes<'_> {
 
     /// Those of a `term` that have all of some `marks`, given its `first` hash in an index.
     fn find(&self, (number, index): (u128, &Index), first: u64, term: &[u8], marks: Marks) -> Vec<Entry> {
+        let counting =
+            Marks::BLOCKED | Marks::RECORD | if self.view.is_some() { Marks::LABEL } else { Marks::empty() };
         let entries = index.find(first, term).iter().filter_map(|entry| {
             let (owner, scope) = index.head(entry);
-            let counts =
-                entry.marks.contains(marks) && entry.marks.intersects(Marks::BLOCKED | Marks::RECORD);
+            let counts = entry.marks.contains(marks) && entry.marks.intersects(counting);
             (counts && self.holds[scope]).then_some(())?;
             let said: Marks = index
                 .with_hash(owner)
@@ -109,7 +124,7 @@ impl InScopes<'_> {
                 owner: Owner(number << 96 | u128::from(owner.0) << 32 | u128::from(owner.1)),
                 answer: answers.into_iter().find(|it| said.contains(it.0)).map(|it| it.1),
                 is_person: entry.marks.contains(Marks::BLOCKED),
-                is_settled: entry.marks.contains(Marks::ERASED),
+                is_settled: entry.marks.intersects(Marks::ERASED | Marks::LABEL),
                 is_presumed: entry.marks.contains(Marks::RECORD | Marks::LATER | Marks::ERASE_UNCLEAR),
             })
         });
@@ -126,6 +141,11 @@ impl Known for InScopes<'_> {
         self.indexes()
             .flat_map(|it| self.find(it, SipHash(it.1.key).of(term), term, Marks::empty()))
             .collect()
+    }
+
+    fn is_identifying(&self, predicate: &[u8]) -> bool {
+        self.view.is_some_and(|it| it.identifying.contains(predicate))
+            || !self.entries(Key::sign_of_identifying(predicate).iri().as_bytes()).is_empty()
     }
 
     /// A literal also has those of a blocked datatype, and of an erased IRI that it spells.

@@ -330,7 +330,7 @@ impl Comparison {
         let sent = self.located.sent.rows;
         let passed = || sent - state.content.filtered().map_or(0, |it| it.triples);
         let (stored, mut all, rows) = (chunks_of(head), Written::default(), passed());
-        let mut recall = Recall::of(&self.uploads, &self.name).await?;
+        let mut recall = Recall::of(&self.uploads, &self.name, state).await?;
         let is_compared = !head.is_empty() || recall.remembers_any();
         for Written { tally, chunks, aside, cut } in match !is_compared {
             true => self.all(Step::WriteAll).await?,

@@ -30,15 +30,16 @@ pub(super) struct Recall {
 }
 
 impl Recall {
-    pub async fn of(uploads: &Uploads, name: &Name) -> Result<Self, Error> {
+    pub async fn of(uploads: &Uploads, name: &Name, state: &UploadState) -> Result<Self, Error> {
         let (catalog, draft) = (uploads.node.consensus.local(), name.draft.as_deref());
         let (sources, graph) =
             (uploads.sources(&catalog, draft).await?, name.graph.as_deref().unwrap_or(UNNAMED_GRAPH));
+        let left = state.content.sieve.as_ref().map(|it| it.recognised()).unwrap_or_default();
         Ok(Self {
             catalog: catalog.with_draft(draft),
             graph: graph.to_owned(),
             last_reset: (!name.resets).then(|| sources.last_reset(graph)),
-            memory: memory_of(&sources, graph, name.resets, true)?,
+            memory: memory_of(&sources, graph, (name.resets, true), &left)?,
             conflicts: sources.purged_conflicts().into_iter().cloned().collect(),
         })
     }

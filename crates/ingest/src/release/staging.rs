@@ -83,6 +83,7 @@ impl Uploads {
             if name.resets { Arc::default() } else { sources.masks_of(graph.unwrap_or(UNNAMED_GRAPH)) };
         let view =
             View::of(self.whole_filter(catalog, name.draft.as_slice()).await?, catalog, name.draft.clone());
+        let view = self.with_identifying(view).await;
         Ok(Screen { view, masks, last_purge: catalog.inputs.last_purge().version })
     }
 

@@ -88,6 +88,9 @@ impl Follower {
     fn sift_part(&self, sieve: &Sieve, pass: &Pass, part: &SealedPart) -> io::Result<Option<SealedPart>> {
         let (node, hasher, mut left) =
             (&self.transfers.uploads.node, Hasher::new(self.transfers.open.plan.key), None::<Part>);
+        if let Pass::Recognise(sought) = pass {
+            return sieve.recognise(sought, part).map(|()| None);
+        }
         let deepened = sieve.deepened(pass, part)?;
         let pass = deepened.as_ref().unwrap_or(pass);
         for (number, chunk) in part.chunks().enumerate() {

@@ -1,18 +1,25 @@
 //! Finds the rows that lie beside a write: those of the latest version, and of the batches that no version has yet, such as the earlier
 //! releases of the same night.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
-use tessera_rdf::erasure::RowPattern;
+use tessera_rdf::erasure::{INVERSE_FUNCTIONAL, RowPattern, TYPE};
 use tessera_rdf::{Band, Chunk};
 use tessera_writes::belonging::{Samples, Wants};
+use tokio::time::timeout;
 
 use crate::Uploads;
+use crate::filter::View;
 use crate::holders::{Holders, ReadsChunk, serve};
+
+const DECLARATIONS_TIME_MAX: Duration = Duration::from_secs(10);
+const DECLARATIONS_RETRY_AFTER: Duration = Duration::from_secs(60);
 
 /// Gives the asserted rows of the latest version that match some patterns: those that the heads of their graphs have, and the others.
 pub type FindRows =
@@ -47,7 +54,39 @@ pub(crate) fn start(node: &Arc<Node>) {
     serve::<Pick, _>(node);
 }
 
+/// The inverse functional properties of a version.
+#[derive(Default)]
+pub(crate) struct Identifying {
+    version: u64,
+    properties: Arc<BTreeSet<Vec<u8>>>,
+    /// When those of a later one last could not be read.
+    failed_at: Option<Instant>,
+}
+
 impl Uploads {
+    /// The `view` of a release, with what the latest version declares to identify a node. If that cannot be read, the release may be what
+    /// mends it, and goes by the last that could.
+    pub(crate) async fn with_identifying(&self, view: View) -> View {
+        let (version, last) = (self.node.consensus.local().latest().version, &self.identifying);
+        let is_due = |it: &Identifying| {
+            it.version != version && it.failed_at.is_none_or(|it| it.elapsed() > DECLARATIONS_RETRY_AFTER)
+        };
+        if !view.filter.is_empty() && is_due(&last.lock()) {
+            let declaring = [None, Some(TYPE.into()), Some(INVERSE_FUNCTIONAL.into())];
+            if let Ok(Ok(rows)) =
+                timeout(DECLARATIONS_TIME_MAX, (self.find_rows)(vec![(declaring, None)])).await
+            {
+                let properties =
+                    Arc::new(rows.iter().flat_map(Chunk::iter).map(|it| it[0].to_vec()).collect());
+                *last.lock() = Identifying { version, properties, failed_at: None };
+            } else {
+                tracing::warn!(version, "cannot read the inverse functional properties");
+                last.lock().failed_at = Some(Instant::now());
+            }
+        }
+        View { identifying: last.lock().properties.clone(), ..view }
+    }
+
     /// Those that a write to a `draft`, or a live one, `wants`.
     pub(crate) async fn rows_beside(&self, wants: Wants, draft: Option<&str>) -> Result<Beside, Error> {
         // It is taken first, so that a batch which is published meanwhile counts twice, and not never.

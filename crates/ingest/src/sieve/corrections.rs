@@ -6,11 +6,12 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::Catalog;
 use tessera_node::Error;
-use tessera_rdf::{Action, Band, Chunk, ChunkBuilder};
+use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, Kind};
 use tessera_writes::belonging::{Known, is_link};
 use tessera_writes::{Masks, Sources, Standings};
 
-use crate::{Filter, Uploads};
+use crate::Uploads;
+use crate::filter::View;
 
 const CHUNKS_AT_ONCE: usize = 16;
 
@@ -24,7 +25,7 @@ impl Corrections {
         uploads: &Uploads,
         (catalog, draft): (&Arc<Catalog>, Option<&str>),
         source: &str,
-        filter: &Arc<Filter>,
+        view: &View,
     ) -> Result<Self, Error> {
         let (sources, mut all) = (uploads.sources(catalog, draft).await?, Vec::new());
         let mut pages = uploads.node.pages(catalog.clone().with_draft(draft), sources.last_reset(source));
@@ -47,8 +48,8 @@ impl Corrections {
                     own.map(|(number, chunk)| ((batch.sequence, number), *chunk))
                 });
                 let read = |(place, chunk)| {
-                    let filter = filter.clone();
-                    async move { uploads.with_chunk(&chunk, move |it| (place, links_in(&it, &filter))).await }
+                    let view = view.clone();
+                    async move { uploads.with_chunk(&chunk, move |it| (place, links_in(&it, &view))).await }
                 };
                 let chunks = Vec::from_iter(chunks.filter(|_| removes || !all.is_empty()));
                 let mut each = stream::iter(chunks).map(read).buffer_unordered(CHUNKS_AT_ONCE);
@@ -77,14 +78,15 @@ impl Corrections {
     }
 }
 
-/// The rows of a `chunk` that may be steps, equalities or parts of keys, or that have a term of the `filter`.
-fn links_in(chunk: &Chunk, filter: &Filter) -> Chunk {
-    let (known, mut links) = (filter.of_operators(), ChunkBuilder::default());
+/// The rows of a `chunk` that may be steps, equalities or parts of keys, that lead to a blank node, or that have a term of the filter.
+fn links_in(chunk: &Chunk, view: &View) -> Chunk {
+    let (known, mut links) = (view.of_operators(), ChunkBuilder::default());
     let entries = known.entries_in(&chunk.terms);
     let mut predicates = BTreeSet::from_iter(chunk.triples.iter().map(|it| it[1]));
     predicates.retain(|it| is_link(&known, chunk.terms.get(*it as usize)));
     links.append(chunk, |at, _| {
         predicates.contains(&chunk.triples[at][1])
+            || Kind::of(chunk.terms.get(chunk.triples[at][2] as usize)) == Kind::Blank
             || chunk.triples[at].iter().any(|it| entries.contains_key(it))
     });
     links.finish()

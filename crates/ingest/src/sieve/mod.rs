@@ -8,6 +8,7 @@
 
 mod beside;
 mod corrections;
+mod recognising;
 mod refusal;
 mod rows;
 
@@ -17,15 +18,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_api::Filtered;
-use tessera_difference::SealedPart;
+use tessera_difference::{Labels, SealedPart};
 use tessera_node::{Error, Node};
 use tessera_rdf::{Chunk, ChunkBuilder};
 use tessera_writes::Masks;
 use tessera_writes::belonging::{Going, Samples, Wants, going_in};
 
 pub use self::beside::FindRows;
-pub(crate) use self::beside::{Beside, start};
+pub(crate) use self::beside::{Beside, Identifying, start};
 pub(crate) use self::corrections::Corrections;
+pub(crate) use self::recognising::Recognition;
 pub(crate) use self::refusal::{edit_refusal, unsettled_refusal};
 use crate::filter::View;
 
@@ -41,6 +43,8 @@ pub(crate) struct Sieve {
     found: Mutex<Found>,
     samples: Mutex<Samples>,
     deletions: Mutex<ChunkBuilder>,
+    /// What is left of the corrected structures that have been judged, under their old labels.
+    recognised: Mutex<Vec<Chunk>>,
 }
 
 /// What a sieve has found. The order in which several are merged does not matter.
@@ -59,6 +63,8 @@ pub(crate) struct Found {
 pub(crate) enum Pass {
     /// Finds further rows to judge. If it is deep, whoever knows the structures of blank nodes gives those whole.
     Pick { wants: Wants, is_deep: bool },
+    /// Finds the corrected structures among those with leads, and gives them whole. Only a release that is compared has this.
+    Recognise(recognising::Sought),
     /// Takes the rows of these nodes out. It is the last.
     Remove(Going),
 }
@@ -68,9 +74,14 @@ impl Pass {
     pub fn is_for_all(&self) -> bool {
         match self {
             Self::Pick { wants, .. } => wants.has_named(),
+            Self::Recognise(_) => false,
             Self::Remove(going) => going.has_named(),
         }
     }
+}
+
+fn bytes_of(chunk: &Chunk) -> usize {
+    chunk.terms.text_bytes() + 4 * chunk.terms.len() + 12 * chunk.triples.len()
 }
 
 impl Found {
@@ -95,16 +106,17 @@ impl Found {
 
 impl Sieve {
     pub fn new(view: View, masks: Arc<Masks>, node: &Node) -> Self {
-        let (bytes_max, (found, samples, deletions)) =
-            (node.config.memory().uploads as usize / 2, Default::default());
-        Self { view, masks, bytes_max, found, samples, deletions }
+        Self::within(view, masks, node.config.memory().uploads as usize / 2)
+    }
+
+    fn within(view: View, masks: Arc<Masks>, bytes_max: usize) -> Self {
+        let (found, samples, deletions, recognised) = Default::default();
+        Self { view, masks, bytes_max, found, samples, deletions, recognised }
     }
 
     /// Another one, which has found nothing yet.
     pub fn afresh(&self) -> Self {
-        let (view, masks, (found, samples, deletions)) =
-            (self.view.clone(), self.masks.clone(), Default::default());
-        Self { view, masks, bytes_max: self.bytes_max, found, samples, deletions }
+        Self::within(self.view.clone(), self.masks.clone(), self.bytes_max)
     }
 
     pub fn found(&self) -> Found {
@@ -113,7 +125,7 @@ impl Sieve {
 
     /// Forgets what it has found itself.
     pub fn begin_with(&self, found: Found) {
-        *self.found.lock() = found;
+        (*self.found.lock(), *self.recognised.lock()) = (found, Vec::new());
     }
 
     pub fn merge(&self, other: Found) -> Result<(), Error> {
@@ -131,8 +143,7 @@ impl Sieve {
 
     pub fn note_leads(&self, leads: Vec<Chunk>) -> Result<(), Error> {
         let leads = Vec::from_iter(leads.into_iter().filter(|it| !it.is_empty()));
-        let bytes =
-            leads.iter().map(|it| it.terms.text_bytes() + 4 * it.terms.len() + 12 * it.triples.len()).sum();
+        let bytes = leads.iter().map(bytes_of).sum();
         self.merge(Found { leads, bytes, ..Found::default() })
     }
 
@@ -167,11 +178,16 @@ impl Sieve {
         Ok(self.without(left, stopped.into_iter().map(|it| it.0)).or(unmasked))
     }
 
-    /// What is left of some whole structures, which have been judged under other labels.
+    /// What is left of some whole structures, under their old labels. Those that have not been judged under these are now.
     pub fn sift_relabelled(&self, rows: Chunk) -> Result<Chunk, Error> {
         let graphs = Vec::from_iter(rows.changes().map(|it| rows.graph_iri(it.1).into_owned()));
         let rows = self.without_masked(&rows).unwrap_or(rows);
-        let going = going_in(&rows, &self.view.within(graphs.iter().map(String::as_str)));
+        let (mut judged, mut others) = (Labels::default(), ChunkBuilder::default());
+        self.recognised.lock().iter().for_each(|it| judged.merge(Labels::of(it)));
+        others.append(&rows, |at, _| {
+            !rows.triples[at].iter().any(|it| judged.has(rows.terms.get(*it as usize)))
+        });
+        let going = going_in(&others.finish(), &self.view.within(graphs.iter().map(String::as_str)));
         let left = self.sift(rows)?;
         Ok(self.pass(&Pass::Remove(going), &left)?.unwrap_or(left))
     }
@@ -190,6 +206,7 @@ impl Sieve {
             Pass::Pick { wants, .. } => {
                 self.note_leads(vec![wants.pick(chunk, || self.samples.lock())]).map(|()| None)
             }
+            Pass::Recognise(_) => Ok(None),
             Pass::Remove(going) => {
                 let stops = going.stops_in(chunk);
                 Ok(self.without(

@@ -31,6 +31,12 @@ pub(crate) fn unsettled_refusal(unsettled: &[&Unsettled<'_>], may_see: bool, is_
             "it is said to be the same".to_owned(),
             format!("If so, an admin runs {erase}. If not, correct the link"),
         ),
+        Doubt::Key(key) if Kind::of(term) == Kind::Blank => (
+            "it has the same key, which only a release has shown".to_owned(),
+            format!(
+                "If it is the same, an admin runs `tessera admin block '{key}'`. If not, correct the key at its source, and {undo} '{key}'` forgets it"
+            ),
+        ),
         Doubt::Key(key) => (
             "it has the same key".to_owned(),
             format!(

@@ -14,7 +14,8 @@ use tokio::task::spawn_blocking;
 
 use super::UploadState;
 use crate::filter::Scope;
-use crate::sieve::{Beside, Corrections, Pass, Sieve, edit_refusal, unsettled_refusal};
+use crate::remembering::forms_of;
+use crate::sieve::{Beside, Corrections, Pass, Recognition, Sieve, edit_refusal, unsettled_refusal};
 use crate::{Graphs, NewBatch, Uploads};
 
 /// A write that needs more passes than this probably has a long list of blank nodes, whose cells lie in many chunks.
@@ -56,6 +57,9 @@ struct Rounds {
     /// The IRIs of those that have had leads.
     graphs: BTreeSet<String>,
     corrections: Corrections,
+    recognition: Recognition,
+    /// Whether the next leads are whole structures, which may be corrected ones.
+    is_recognising: bool,
     /// The IRIs of the graphs whose head the write replaces.
     replaced: BTreeSet<String>,
     passes: usize,
@@ -142,7 +146,10 @@ impl Uploads {
             return Ok(rounds);
         };
         if *keeps_edits {
-            rounds.corrections = Corrections::of(self, (&catalog, draft), source, &sieve.view.filter).await?;
+            rounds.corrections = Corrections::of(self, (&catalog, draft), source, &sieve.view).await?;
+        }
+        if *keeps_edits && state.meaning.is_compared {
+            rounds.recognition = Recognition::new(forms_of(&self.sources(&catalog, draft).await?, source)?);
         }
         rounds.replaced.extend(head.source.graphs_of_quads().chain([source]).filter(|_| *is_whole).cloned());
         Ok(rounds)
@@ -152,6 +159,15 @@ impl Uploads {
 impl Rounds {
     /// Takes further `leads` of the write, and rows that are `beside` it.
     fn go_on(&mut self, context: &Context, (leads, beside): (Vec<Chunk>, Beside)) -> Result<Next, Error> {
+        if self.graphs.is_empty() {
+            self.recognition.note_stopped(&context.sieve, &leads);
+        }
+        if std::mem::take(&mut self.is_recognising) {
+            self.recognition.take(&leads)?;
+            self.belonging.forget(|it| self.recognition.labels().contains_key(it));
+            self.labels.extend(self.recognition.labels().values().cloned());
+        }
+        let leads = leads.into_iter().map(|it| self.recognition.as_they_hold(&context.sieve, it)).collect();
         for rows in self.corrections.unmasked(leads) {
             self.graphs.extend(rows.changes().map(|it| rows.graph_iri(it.1).into_owned()));
             self.belonging.add(&rows, |_| Some(Origin::Write));
@@ -179,7 +195,13 @@ impl Rounds {
         let others = verdict
             .wants
             .beyond(&mut self.asked[1], |it| Kind::of(it) != Kind::Blank || self.labels.contains(it));
-        Ok(if others.is_empty() { Next::End(self.outcome(context, &verdict)) } else { Next::Look(others) })
+        if !others.is_empty() {
+            return Ok(Next::Look(others));
+        }
+        let sought = self.recognition.sought(&known, &verdict, |it| !self.labels.contains(it));
+        self.is_recognising = sought.is_some();
+        Ok(sought
+            .map_or_else(|| Next::End(self.outcome(context, &verdict)), |it| Next::Pass(Pass::Recognise(it))))
     }
 
     fn outcome(&self, context: &Context, Verdict { theirs, unsettled, .. }: &Verdict<'_>) -> Outcome {
@@ -212,6 +234,10 @@ impl Rounds {
                 .any(|it| view.protection.covers(it)),
             draft: view.draft.clone(),
         };
-        Outcome { going: Going::of(theirs), lists: view.filter.lists_for(theirs, &scope), refusal }
+        Outcome {
+            going: self.recognition.finish(sieve, theirs),
+            lists: view.filter.lists_for(theirs, &scope),
+            refusal,
+        }
     }
 }

@@ -452,7 +452,10 @@ impl Uploads {
         } else {
             !filter.is_empty() || !masks.is_empty()
         };
-        let view = View::of(filter.clone(), &catalog, draft.clone());
+        let mut view = View::of(filter.clone(), &catalog, draft.clone());
+        if release.is_some() {
+            view = self.with_identifying(view).await;
+        }
         let sieve = (is_sifted && new.is_some()).then(|| Arc::new(Sieve::new(view, masks, &self.node)));
         let edit_sieve = sieve.clone().filter(|_| release.is_none() && saved.is_none());
         content.sieve = sieve.filter(|_| release.is_some());

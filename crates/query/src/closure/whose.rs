@@ -61,15 +61,7 @@ pub fn entries_of(Lead { term, kind, .. }: &Lead) -> Vec<String> {
         LeadKind::Alias => [term.as_bytes(), b""].map(|it| waypoint_iri(ALIAS_STEP, it)).into(),
         LeadKind::Waypoint(steps) => [term.as_bytes(), b""].map(|it| waypoint_iri(steps, it)).into(),
         LeadKind::Key(predicate) => {
-            let key = Key::EMPTY.with(0, predicate.as_bytes(), term.as_bytes());
-            [
-                Key::sign_of(predicate.as_bytes()),
-                Key::sign_of_identifying(predicate.as_bytes()),
-                key,
-                key.end(true),
-            ]
-            .map(Key::iri)
-            .into()
+            Key::of_person(predicate.as_bytes(), term.as_bytes()).map(Key::iri).into()
         }
     }
 }
@@ -251,6 +243,7 @@ impl<'a> Search<'a> {
                 Class::Person => LeadKind::Alias,
                 Class::Record => LeadKind::Record,
                 Class::Waypoint(steps) => LeadKind::Waypoint(steps.clone()),
+                Class::Key(predicate) => LeadKind::Key(predicate.clone()),
             },
             owner: self.persons[it.owner.0 as usize].clone(),
         };

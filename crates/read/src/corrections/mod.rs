@@ -41,6 +41,8 @@ pub struct Corrected<'a> {
     pub after: u64,
     /// Whether only the rows do that are about a subject which its source has dropped.
     pub only_orphans: bool,
+    /// Whether the closure is older than the sources, and so may have corrections that have been ended since.
+    pub is_earlier: bool,
 }
 
 /// Whether a batch is an edit that may have a row for one of these `graphs`.
@@ -96,7 +98,7 @@ impl Versions {
     pub async fn corrections(
         self: &Arc<Self>,
         reader: &VersionReader,
-        Corrected { sources, shows, knows, after, only_orphans }: Corrected<'_>,
+        Corrected { sources, shows, knows, after, only_orphans, is_earlier }: Corrected<'_>,
         mut take: impl FnMut(Correction) -> bool + Send,
     ) -> Result<(), Error> {
         let graphs = BTreeSet::from_iter(sources.heads().map(|it| it.graph.clone()).filter(|it| shows(it)));
@@ -104,7 +106,7 @@ impl Versions {
         let (catalog, by_hash) =
             (self.node.consensus.local(), BTreeMap::from_iter(graphs.iter().map(|it| (graph_hash(it), it))));
         // The sources number a draft's batches on from the live ones, and its closure may number them otherwise.
-        let first_reset = first_reset.min(catalog.inputs.last_sequence());
+        let first_reset = if is_earlier { 0 } else { first_reset.min(catalog.inputs.last_sequence()) };
         let (conflicts, purged) =
             (sources.purged_conflicts(), self.purged_masks(&catalog, reader.version).await?);
         let bases = Arc::new(self.bases(&catalog).await?);

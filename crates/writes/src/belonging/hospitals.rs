@@ -151,7 +151,7 @@ impl Cluster {
     }
 
     fn block(&mut self, findings: &[Finding]) {
-        let answer = self.known.entries(b"<x:p0>")[0].answer;
+        let answer = self.known.entries.values().flatten().next().unwrap().answer;
         for finding @ &Finding { owner, is_shared: is_settled, is_presumed, .. } in findings {
             let entry =
                 Entry { owner, answer, is_person: finding.class == Class::Person, is_settled, is_presumed };
@@ -283,5 +283,30 @@ fn one_stranger_is_found_among_any_number_of_other_links() {
         }
         let left = Cluster::new(0, Some(Answer::Keep)).erase(&rows);
         assert!(strangers.split(" . ").all(|it| left.contains(&row(it))), "{strangers}");
+    }
+}
+
+#[test]
+fn what_two_erased_people_have_stays_out_when_the_block_of_either_is_lifted() {
+    // How each comes to have the record, and a row of it. One may have it by an alias.
+    let cases = [
+        (":p@ :address :home", ":home :says 1"),
+        (":own@ :patient :p@ . :own@ :result :r", ":r :says 1"),
+        (":own@ :patient :p@ . :tube :in :own@", ":part :in :tube . :part :says 1"),
+        (":p@ :mrn \"x\"", ":test :labMrn \"x\" . :test :says 1"),
+        (":own@ :patient :p@ . :own@ = :scan", ":scan :says 1"),
+    ];
+    let rows = |text: &str| Vec::from_iter(text.split(" . ").map(row));
+    for ((seed, answer), (links, own)) in seeds().flat_map(|it| cases.map(|case| (it, case))) {
+        let mut cluster = Cluster::new(seed, answer);
+        let (first, lifted) = (cluster.rng.u8(..2), Owner(cluster.rng.u128(..2)));
+        for patient in [first, 1 - first] {
+            let links = rows(&links.replace('@', &patient.to_string()));
+            for patch in links.chunks(cluster.rng.usize(1..3)) {
+                cluster.release(patch.to_vec(), &[]).unwrap();
+            }
+        }
+        cluster.known.entries.values_mut().for_each(|it| it.retain(|it| it.owner != lifted));
+        assert_eq!(cluster.release(rows(own), &[]), Ok(BTreeSet::new()), "seed {seed}: {links}");
     }
 }

@@ -32,7 +32,7 @@ impl Belonging {
     }
 }
 
-impl<'a> Case<'a> {
+impl<'a> Case<'a, '_> {
     fn doubts(&self, spread: &Spread) -> Barriers {
         let (of_others, mut doubts) = (self.of_others(spread), Barriers::new());
         for &(node, role, _) in spread.held.iter().filter(|it| it.1 != Role::Person) {
@@ -92,7 +92,17 @@ impl<'a> Case<'a> {
                 is_presumed,
             })
         });
-        let mut all = Vec::from_iter(findings);
+        let is_alone = |&&([_, predicate, value], _): &&([u32; 3], u32)| {
+            self.graph.at(2, value).all(|it| it[1] != predicate || spread.goes(it[0]))
+        };
+        let keys = spread.new_keys.iter().filter(is_alone).map(|&([_, predicate, value], owner)| Finding {
+            term: self.graph.text(value),
+            class: Class::Key(String::from_utf8_lossy(self.graph.text(predicate)).into_owned()),
+            owner: self.owners[owner as usize].0,
+            is_shared: false,
+            is_presumed: true,
+        });
+        let mut all = Vec::from_iter(findings.chain(keys));
         all.sort_unstable();
         all.dedup();
         all
@@ -181,7 +191,7 @@ impl<'a> Case<'a> {
                 }
             }
         }
-        for &([_, predicate, value], _) in &self.new_keys {
+        for &([_, predicate, value], _) in &spread.new_keys {
             wants.add(text(value), Need::SAMPLES);
             wants.add_claim(text(predicate), text(value));
         }

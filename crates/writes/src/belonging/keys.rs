@@ -9,7 +9,7 @@ use hashbrown::{HashMap, HashSet};
 use tessera_rdf::erasure::Key;
 use tessera_rdf::{Chunk, Terms};
 
-use super::{Entry, Known, is_blank, is_literal};
+use super::{Entry, Known, Owner, is_blank, is_literal};
 
 /// The beginnings of keys that some nodes have, by their positions.
 pub(super) type Begun = BTreeMap<u32, BTreeSet<Key>>;
@@ -77,10 +77,16 @@ pub(super) fn ended(begun: &Begun, known: &impl Known) -> Vec<(u32, Entry, Strin
     .collect()
 }
 
-/// Whether a person's row with this `predicate` and `value` is a key that is not known yet.
-pub(super) fn is_new_key(known: &impl Known, predicate: &[u8], value: &[u8]) -> bool {
-    let has = |key: Key| !known.entries(key.iri().as_bytes()).is_empty();
-    has(Key::sign_of_identifying(predicate)) && !has(Key::EMPTY.with(0, predicate, value).end(true))
+/// Whether a `value` of an [identifying](Known::is_identifying) `predicate` is a key that is not known yet as this `owner`'s.
+pub(super) fn is_new_key(known: &dyn Known, owner: Owner, predicate: &[u8], value: &[u8]) -> bool {
+    let has = |key: &Key| known.entries(key.iri().as_bytes());
+    let [.., begun, whole] = Key::of_person(predicate, value);
+    !is_blank(value) && (has(&begun).is_empty() || has(&whole).iter().all(|it| it.owner != owner))
+}
+
+/// Whether an operator has seen the whole key with this `iri`.
+pub(super) fn is_seen(known: &dyn Known, iri: &str) -> bool {
+    known.entries(iri.as_bytes()).iter().any(|it| !it.is_presumed)
 }
 
 /// The blank nodes that have a whole key in a `chunk`, each with what that says of it.

@@ -9,6 +9,7 @@
 //! | is linked with the person in any other way, or hangs from a record and from something else | *unclear*, if it has further rows. The person's [`Answer`] decides. |
 //! | would be theirs, but somebody else's path leads to it too | *shared*. Only [`Answer::Keep`] decides, and only if the node is not blocked yet. |
 //! | is an IRI that is said to be the person, or has their key | *disputed*, whatever the answer |
+//! | has a key that only a write has given the person | disputed too, even if it is blank |
 //!
 //! The rows may be far too many to hold. So a caller [sights](sight) each chunk once, and then supplies what the verdict still [`Wants`],
 //! until that is nothing. Nodes that are known take no memory, and the verdict does not depend on the order of the rows.
@@ -76,7 +77,12 @@ pub trait Known {
     /// For a `term` in canonical text.
     fn entries(&self, term: &[u8]) -> Vec<Entry>;
 
-    /// The same for those of some `terms` that have any, by their positions. A literal may also have those of an IRI that it spells.
+    /// Whether any one row with this `predicate` is a key of its subject.
+    fn is_identifying(&self, predicate: &[u8]) -> bool {
+        !self.entries(Key::sign_of_identifying(predicate).iri().as_bytes()).is_empty()
+    }
+
+    /// The [entries](Self::entries) of those of some `terms` that have any, by their positions. A literal may also have those of an IRI that it spells.
     fn entries_in(&self, terms: &Terms) -> HashMap<u32, Vec<Entry>> {
         (0..).zip(terms.iter().map(|it| self.entries(it))).filter(|it| !it.1.is_empty()).collect()
     }
@@ -120,6 +126,8 @@ pub enum Class {
     Record,
     /// Paths go on from it, after these first steps.
     Waypoint(String),
+    /// It is the person's value of this inverse functional property.
+    Key(String),
 }
 
 /// A node that belongs to an erased person.
@@ -133,7 +141,8 @@ pub struct Finding<'a> {
     pub owner: Owner,
     /// Whether somebody else shares it. Only an erasure takes such a node, and its entry is then [settled](Entry::is_settled).
     pub is_shared: bool,
-    /// Whether it is a record that no path has led to, and that no operator has seen. If a path begins at it later, it is in doubt again.
+    /// Whether it is a key, or a record that no path has led to, and no operator has seen it. If a path begins at such a record later, it is in
+    /// doubt again, and so is whoever has such a key.
     pub is_presumed: bool,
 }
 
@@ -143,6 +152,7 @@ impl Finding<'_> {
         match &self.class {
             _ if is_blank(self.term) => Vec::new(),
             Class::Waypoint(steps) => [self.term, b""].map(|it| waypoint_iri(steps, it)).into(),
+            Class::Key(predicate) => Key::of_person(predicate.as_bytes(), self.term).map(Key::iri).into(),
             Class::Person | Class::Record => vec![String::from_utf8_lossy(self.term).into_owned()],
         }
     }
@@ -153,7 +163,7 @@ impl Finding<'_> {
 pub enum Doubt {
     /// It is an IRI that is said to be the person.
     SameAs,
-    /// It is an IRI that has the person's key with this IRI.
+    /// It has the person's key with this IRI.
     Key(String),
     /// It is blocked, and now somebody else's path leads to it, or begins at it.
     Blocked,
@@ -214,6 +224,7 @@ pub fn is_link(known: &impl Known, predicate: &[u8]) -> bool {
     predicate == SAME_AS
         || known.paths().iter().flat_map(|it| &it.0).any(|it| it.predicate.as_bytes() == predicate)
         || !known.entries(Key::sign_of(predicate).iri().as_bytes()).is_empty()
+        || known.is_identifying(predicate)
 }
 
 fn is_blank(term: &[u8]) -> bool {

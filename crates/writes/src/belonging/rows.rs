@@ -58,6 +58,12 @@ impl Belonging {
         }
     }
 
+    /// Leaves out the rows so far that have a term which `has_gone`.
+    pub fn forget(&mut self, has_gone: impl Fn(&[u8]) -> bool) {
+        let gone = Vec::from_iter(self.terms.terms().iter().map(has_gone));
+        self.rows.retain(|quad, _| !quad[..3].iter().any(|it| gone[*it as usize]));
+    }
+
     /// Roughly the memory that it takes, with that of a verdict.
     pub fn bytes(&self) -> usize {
         let terms = self.terms.terms();

@@ -1,5 +1,8 @@
 //! The one look that each row of a write gets. It tells the rows that cannot stay, and picks the *leads*: those that may show something
-//! that is not known yet. A row between known nodes is no lead, so any number of erased records costs no memory.
+//! that is not known yet. A row between nodes that are known as the same people's is no lead, so any number of erased records costs no
+//! memory. A stopped row with a blank node always is one, since nothing else could make its structure whole again.
+
+use std::collections::BTreeSet;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::erasure::{Key, leads_to_class};
@@ -7,7 +10,7 @@ use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind};
 
 use super::keys::{begun_keys, is_new_key};
 use super::steps::Steps;
-use super::{Answer, Entry, FIRST, Known, SAME_AS, is_blank, is_literal, stopping_term};
+use super::{Answer, Entry, FIRST, Known, Owner, SAME_AS, is_blank, is_literal, stopping_term};
 
 /// So many other rows of a chunk are picked to show that not only an erased person links to an IRI. That mostly spares a look at all chunks.
 const WITNESSES: u8 = 2;
@@ -28,8 +31,8 @@ struct Sight<'a, K> {
     /// For each term, whether it has entries, and then whether it is a person.
     is_person: Vec<Option<bool>>,
     steps: Steps,
-    /// For each step and term that has been asked for: whether it is a waypoint, and then whether that is settled.
-    waypoints: HashMap<(usize, u32), Option<bool>>,
+    /// For each step and term that has been asked for: its entries as a waypoint.
+    waypoints: HashMap<(usize, u32), Vec<Entry>>,
     /// The steps and the nodes from which they have led to a known one, although those are not known themselves.
     strangers: HashSet<(usize, u32)>,
 }
@@ -62,17 +65,15 @@ pub fn sight(chunk: &Chunk, known: &impl Known, wanted: impl Fn(Option<u32>) -> 
             kinds[predicate as usize] = predicates.len() as u32;
             let text = sight.text(predicate);
             let is_in_keys = !known.entries(Key::sign_of(text).iri().as_bytes()).is_empty();
-            predicates.push((sight.steps.by(text), text == SAME_AS, is_in_keys));
+            predicates.push((sight.steps.by(text), text == SAME_AS, is_in_keys, known.is_identifying(text)));
         }
-        let (steps, is_same_as, is_in_keys) = &predicates[kinds[predicate as usize] as usize];
+        let (steps, is_same_as, is_in_keys, is_identifying) = &predicates[kinds[predicate as usize] as usize];
         is_lead[number] = steps.iter().any(|step| sight.may_lead(*step, row, stop.is_some()))
             || (*is_same_as && !is_literal(sight.text(object)) && sight.differ(subject, object))
             || begun.contains_key(&subject)
             || begun.contains_key(&object)
             || (*is_in_keys && sight.is_known(object) && !sight.is_known(subject))
-            || (*is_in_keys
-                && sight.is_person(subject)
-                && is_new_key(known, sight.text(predicate), sight.text(object)))
+            || (*is_identifying && sight.gives_new_key(row))
             || (stop.is_some() && sight.may_be_unclear(row));
         if stop.is_some() && sight.is_claim(row) {
             is_lead[number] = true;
@@ -117,12 +118,41 @@ impl<'a, K: Known> Sight<'a, K> {
     fn waypoint(&mut self, step: usize, at: u32) -> Option<bool> {
         let (own, text) = (&self.steps.0[step], self.text(at));
         own.is_open.then_some(())?;
-        *self.waypoints.entry((step, at)).or_insert_with(|| {
-            own.waypoints(self.known, text)
-                .into_iter()
-                .map(|it| it.is_settled)
-                .reduce(|one, other| one | other)
-        })
+        let entries = self.waypoints.entry((step, at)).or_insert_with(|| own.waypoints(self.known, text));
+        entries.iter().map(|it| it.is_settled).reduce(|one, other| one | other)
+    }
+
+    /// Those whose waypoint a node is after a `step`, or else those whose person or record it is.
+    fn owners(&mut self, step: Option<usize>, at: u32) -> BTreeSet<Owner> {
+        let entries = match step {
+            Some(step) => self.waypoint(step, at).and(self.waypoints.get(&(step, at))),
+            None => self.entries.get(&at),
+        };
+        entries.into_iter().flatten().map(|it| it.owner).collect()
+    }
+
+    /// Those of whom a node is a name.
+    fn named(&self, at: u32) -> impl Iterator<Item = Owner> {
+        let entries = self.is_person(at).then(|| &self.entries[&at]);
+        entries.into_iter().flatten().filter(|it| it.is_person).map(|it| it.owner)
+    }
+
+    fn gives_new_key(&self, [subject, predicate, value]: [u32; 3]) -> bool {
+        self.named(subject).any(|it| is_new_key(self.known, it, self.text(predicate), self.text(value)))
+    }
+
+    /// Whether the end of a `step` is known as everybody's whose path has come to its start.
+    fn has_all_owners(&mut self, step: usize, [from, to]: [u32; 2]) -> bool {
+        let (own, mut come) = (&self.steps.0[step], BTreeSet::new());
+        let (is_open, is_record) = (own.is_open, own.is_last && !is_literal(self.text(to)));
+        for before in Vec::from_iter(self.steps.before(step)) {
+            match before {
+                None => come.extend(self.named(from)),
+                step => come.append(&mut self.owners(step, from)),
+            }
+        }
+        (!is_open || come.is_subset(&self.owners(Some(step), to)))
+            && (!is_record || come.is_subset(&self.owners(None, to)))
     }
 
     /// Whether the `row` of a `step` leads from a known node to a new one, from a stranger to a known one, or begins a path at a presumed record. If the row `is_stopped`, it
@@ -143,7 +173,7 @@ impl<'a, K: Known> Sight<'a, K> {
         let is_done =
             (!is_open || waypoint.is_some()) && (!is_last || self.is_known(to) || is_literal(self.text(to)));
         if before.iter().any(|it| it.map_or(self.is_person(from), |it| self.waypoint(it, from).is_some())) {
-            return !is_done;
+            return !is_done || !self.has_all_owners(step, [from, to]);
         }
         let is_open_to_doubt = waypoint == Some(false)
             || (self.is_known(to) && !self.entries[&to].iter().any(|it| it.is_settled));
@@ -158,16 +188,18 @@ impl<'a, K: Known> Sight<'a, K> {
 
     /// Whether more is known of one of two nodes than of the other.
     fn differ(&mut self, one: u32, other: u32) -> bool {
-        self.is_person[one as usize] != self.is_person[other as usize]
-            || (0..self.steps.0.len())
-                .any(|it| self.waypoint(it, one).is_some() != self.waypoint(it, other).is_some())
+        if self.is_person(one) || self.is_person(other) {
+            return self.is_person(one) != self.is_person(other);
+        }
+        (0..self.steps.0.len())
+            .map(Some)
+            .chain([None])
+            .any(|it| self.owners(it, one) != self.owners(it, other))
     }
 
-    /// For a `row` that is stopped: whether a blank node may go with it, or it links something else to a person.
+    /// For a `row` that is stopped: whether it has a blank node, or links something else to a person.
     fn may_be_unclear(&self, [subject, predicate, object]: [u32; 3]) -> bool {
-        let is_record = self.is_known(subject) && !self.is_person(subject);
-        let holds = is_record || self.is_asking(subject) || self.is_asking(predicate);
-        (holds && is_blank(self.text(object)) && !self.is_known(object))
+        [subject, object].into_iter().any(|it| is_blank(self.text(it)) && !self.is_known(it))
             || (self.is_asking(object) && !self.is_known(subject) && self.text(predicate) != FIRST)
     }
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::{HashMap, HashSet};
 use tessera_rdf::Kind;
-use tessera_rdf::erasure::{CLASS_SIGNS, leads_to_class};
+use tessera_rdf::erasure::{CLASS_SIGNS, Key, leads_to_class};
 
-use super::keys::{Begun, ended, held_keys, is_new_key};
+use super::keys::{Begun, ended, held_keys, is_new_key, is_seen};
 use super::rows::Graph;
 use super::steps::Steps;
 use super::{Answer, Asker, Doubt, Entry, FIRST, Known, Owner, SAME_AS, is_blank, is_literal};
@@ -43,7 +43,7 @@ pub(super) type Barriers = BTreeMap<(u32, Role), (Doubt, [u32; 3])>;
 type Dispute = (Doubt, Option<[u32; 3]>);
 
 /// What does not change while some rows are judged.
-pub(super) struct Case<'a> {
+pub(super) struct Case<'a, 'k> {
     pub graph: Graph<'a>,
     pub steps: Steps,
     pub asker: Asker,
@@ -53,10 +53,11 @@ pub(super) struct Case<'a> {
     /// The known records that are only [presumed](Entry::is_presumed).
     pub presumed: HashSet<u32>,
     pub begun: Begun,
-    /// The rows by which a write gives a person a further key, each with the number of that owner.
-    pub new_keys: Vec<([u32; 3], u32)>,
     /// What whole keys say, each with its IRI.
     keyed: Vec<(Holding, String)>,
+    /// The predicates by which a write may give a person a further key.
+    identifying: HashSet<u32>,
+    filter: &'k dyn Known,
     /// The numbers of the steps of each predicate.
     by_predicate: HashMap<u32, Vec<usize>>,
 }
@@ -71,6 +72,8 @@ pub(super) struct Spread {
     pub disputed: BTreeMap<(u32, u32), Dispute>,
     /// The other nodes that are linked with a person, each with its owner and the link.
     pub linked: BTreeMap<(u32, u32), [u32; 3]>,
+    /// The rows by which a write gives a person a further key, each with that owner.
+    pub new_keys: BTreeSet<([u32; 3], u32)>,
     next: Vec<Holding>,
 }
 
@@ -97,8 +100,8 @@ impl Spread {
     }
 }
 
-impl<'a> Case<'a> {
-    pub fn new(graph: Graph<'a>, known: &impl Known, asker: Asker) -> Self {
+impl<'a, 'k> Case<'a, 'k> {
+    pub fn new(graph: Graph<'a>, known: &'k impl Known, asker: Asker) -> Self {
         let (steps, entries) = (Steps::of(known), known.entries_in(graph.terms));
         let mut by_predicate = HashMap::new();
         graph
@@ -125,14 +128,18 @@ impl<'a> Case<'a> {
         }
         let mut begun = held_keys(graph.terms, graph.rows(), known, |it| entries.contains_key(&it));
         begun.retain(|node, _| !entries.contains_key(node));
-        let keyed = ended(&begun, known).into_iter().map(|(node, entry, iri)| {
+        let mut whole = ended(&begun, known);
+        // An operator who blocks such a key only says that it holds.
+        let presumed =
+            HashSet::<_>::from_iter(whole.iter().filter(|it| it.1.is_presumed).map(|it| it.2.clone()));
+        whole.retain(|it| it.1.is_presumed || !presumed.contains(&it.2));
+        let keyed = whole.into_iter().map(|(node, entry, iri)| {
             (holding(node, (!entry.is_person).then_some(Role::Alias), &entry), iri)
         });
         let keyed = keyed.collect();
-        let persons = all.keys().filter(|it| it.1 == Role::Person && asker == Asker::Write);
-        let mut new_keys =
-            Vec::from_iter(persons.flat_map(|it| graph.at(0, it.0).map(move |row| (row, it.2))));
-        new_keys.retain(|(row, _)| is_new_key(known, graph.text(row[1]), graph.text(row[2])));
+        let identifying = by_predicate.keys().copied();
+        let identifying =
+            identifying.filter(|it| asker == Asker::Write && known.is_identifying(graph.text(*it)));
         // More rows may make a key hold that only points to its node so far.
         begun.extend(super::keys::begun_keys(graph.terms, graph.rows(), known, |_| true));
         Self {
@@ -144,7 +151,8 @@ impl<'a> Case<'a> {
                 .map(|it| *it.0)
                 .collect(),
             begun,
-            new_keys,
+            identifying: identifying.collect(),
+            filter: known,
             keyed,
             by_predicate,
             graph,
@@ -195,19 +203,16 @@ impl<'a> Case<'a> {
         let mut spread = Spread { held: self.known.keys().copied().collect(), ..Spread::default() };
         spread.next.extend(self.known.keys());
         for (holding, iri) in &self.keyed {
-            self.reach(&mut spread, barriers, *holding, || (Doubt::Key(iri.clone()), None));
-        }
-        // No operator has seen such a key, so it takes nothing by itself.
-        for &([_, predicate, value], owner) in &self.new_keys {
-            let others =
-                self.graph.at(2, value).filter(|it| it[1] == predicate && !is_blank(self.graph.text(it[0])));
-            for row in others {
-                self.reach(&mut spread, barriers, (row[0], Role::Person, owner), || {
-                    (Doubt::SameAs, Some(row))
-                });
-            }
+            self.reach_by_key(&mut spread, barriers, *holding, (iri, (Doubt::Key(iri.clone()), None)));
         }
         self.go_on(&mut spread, barriers);
+        while self.follow_new_keys(&mut spread, barriers) {
+            self.go_on(&mut spread, barriers);
+        }
+        let goes = |it: &&(u32, u32)| is_blank(self.graph.text(it.0)) && spread.goes(it.0);
+        for gone in Vec::from_iter(spread.disputed.keys().filter(goes).copied()) {
+            spread.disputed.remove(&gone);
+        }
         self.find_linked(&mut spread);
         for (node, owner) in Vec::from_iter(spread.linked.keys().copied()) {
             if self.takes(owner, &Doubt::Unclear) && self.further_row(&spread, node).is_some() {
@@ -216,6 +221,48 @@ impl<'a> Case<'a> {
         }
         self.go_on(&mut spread, barriers);
         spread
+    }
+
+    /// A key that no operator has seen takes nothing by itself.
+    fn reach_by_key(
+        &self,
+        spread: &mut Spread,
+        barriers: &Barriers,
+        holding: Holding,
+        (iri, why): (&str, Dispute),
+    ) {
+        if is_seen(self.filter, iri) {
+            self.reach(spread, barriers, holding, || why);
+        } else if !self.is_known(holding.0, Role::Person) {
+            spread.disputed.entry((holding.0, holding.2)).or_insert(why);
+        }
+    }
+
+    /// Notes the further keys of the persons so far, and goes to whoever else has one. Says whether there were any.
+    fn follow_new_keys(&self, spread: &mut Spread, barriers: &Barriers) -> bool {
+        let (text, before) = (|at| self.graph.text(at), spread.new_keys.len());
+        let persons = spread.held.iter().filter(|it| it.1 == Role::Person && !self.identifying.is_empty());
+        let rows = persons.flat_map(|it| self.graph.at(0, it.0).map(move |row| (row, it.2)));
+        for key @ ([person, predicate, value], owner) in
+            Vec::from_iter(rows.filter(|it| self.identifying.contains(&it.0[1])))
+        {
+            if !is_new_key(self.filter, self.owners[owner as usize].0, text(predicate), text(value))
+                || !spread.new_keys.insert(key)
+            {
+                continue;
+            }
+            let iri = Key::of_person(text(predicate), text(value))[3].iri();
+            for row in self.graph.at(2, value).filter(|it| it[1] == predicate && it[0] != person) {
+                let doubt = if is_blank(text(row[0])) { Doubt::Key(iri.clone()) } else { Doubt::SameAs };
+                self.reach_by_key(
+                    spread,
+                    barriers,
+                    (row[0], Role::Person, owner),
+                    (&iri, (doubt, Some(row))),
+                );
+            }
+        }
+        spread.new_keys.len() > before
     }
 
     /// `why` says what makes the node a person, if it is to be one.

@@ -255,7 +255,7 @@ impl Going {
     /// Those among some `findings`.
     pub fn of(findings: &[Finding<'_>]) -> Self {
         let mut nodes = Nodes::<bool>::default();
-        for finding in findings.iter().filter(|it| !matches!(it.class, Class::Waypoint(_))) {
+        for finding in findings.iter().filter(|it| matches!(it.class, Class::Person | Class::Record)) {
             *nodes.of(finding.term) |= finding.class == Class::Person;
         }
         Self(nodes)
