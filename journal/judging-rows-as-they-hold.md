@@ -31,6 +31,7 @@ Nothing new is stored. A purge still remembers what the filter will leave, for a
 - A masked row that leads to a blank node counts before the purge too. It had counted only if its predicate was a step.
 
 It costs a source that has corrected structures one more pass over the files that have an erased person's blank nodes, and three more if such a structure is partly somebody else's. Other sources pay nothing.
+For the dump of [the earlier table](whose-a-node-is.md#what-it-costs) with one erased person, that was 3.1 to 3.5 CPU seconds against 2.8 to 3.1, and 0.7 to 1.1 without a filter (three nights each, a build for testing, a busy machine).
 If those shared structures of one file have more nodes than a holder may list, which is about 40,000 for each GiB, they are not recognised, and their corrections come up as conflicts.
 
 ## Drafts and withdrawals
@@ -69,5 +70,6 @@ The random hospitals now have a letter that no path leads to, a number from the 
 ## What stays open
 - **Values that come before their link.** To refuse stops an ordinary night, and to delete lets one wrong link erase another source's rows. [That reasoning](what-the-filter-learns.md#values-before-their-link) stands.
 - **A blank alias by other triples.** Keys for each subclass would pass the script, and not the next one.
+- **A moved record that the source then changes.** It has another form, so it is taken for a new record of the erased person, and no conflict is raised. A structure that its edit has not remembered, as none of 0.6 has, is recognised only after a purge.
 - **An orphaned correction in a tag that has outlived a purge.** The purge would have to note it.
 - A record that two erased people have is known as both's, but what a source of patches had linked *from* it earlier stays the first one's alone.
