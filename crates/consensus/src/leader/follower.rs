@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessera_catalog::{Catalog, Command, Health, Holder, MemberCommand, NodeId, SettingCommand, policy};
 use tessera_peer::PeerError;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::donors::{DONATING_NODES_MIN, Donate, Donation, Sender};
 use super::state::{LeaderState, quorum_silence};
@@ -17,7 +17,7 @@ use crate::Error;
 use crate::entry::Proposal;
 use crate::heartbeat::{Heartbeat, HeartbeatReply, Reach};
 use crate::replica::{CatchUp, Position};
-use crate::slow::relief::to_relieve;
+use crate::slow::relief::{Steadying, to_relieve};
 use crate::slow::strain::spacing;
 use crate::slow::verdict::verdict;
 use crate::system::now_ms;
@@ -33,6 +33,9 @@ const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_DOWN: u32 = (policy::SILENCE_MAX.1.as_millis() / TICK.as_millis()) as u32;
 /// The leader before had been silent for about so long when the election began.
 const TICKS_OF_ELECTION: u32 = 8;
+
+/// The timers for all nodes end at multiples of this, so that the leader of a large cluster wakes once for dozens of them.
+const STEP: Duration = Duration::from_millis(25);
 
 /// A host that has had two machine names for this long is taken for two machines.
 const RENAMING_TIME_MAX: Duration = Duration::from_secs(600);
@@ -99,12 +102,16 @@ impl LeaderState {
             match position {
                 _ if keeps_up && current.is_some() => {
                     position = None;
-                    sleep(pause).await;
+                    sleep_until(self.in_step(pause)).await;
                 }
                 Some(position) if position < state.replica.position() => {}
                 // A removed node has now been told, if it can be.
                 _ if current.is_none() => return,
-                Some(_) if matches!(timeout(pause, applied.changed()).await, Ok(Ok(())) | Err(_)) => {}
+                Some(_)
+                    if matches!(
+                        timeout_at(self.in_step(pause), applied.changed()).await,
+                        Ok(Ok(())) | Err(_)
+                    ) => {}
                 _ => sleep(self.paced_for(node, TICK)).await,
             }
         }
@@ -134,6 +141,12 @@ impl LeaderState {
     fn paced_for(&self, node: NodeId, usual: Duration) -> Duration {
         let (strain, spacing) = self.strain_for(node);
         usual.mul_f32(strain * spacing)
+    }
+
+    /// The [`STEP`] that is nearest to the end of a `pause`.
+    fn in_step(&self, pause: Duration) -> Instant {
+        let origin = self.node.0.started_at;
+        origin + STEP.mul_f64((origin.elapsed() + pause).div_duration_f64(STEP).round())
     }
 
     /// Waits for its turn. The node has just answered, so however long all this takes, it is not called gone for that.
@@ -173,7 +186,7 @@ impl LeaderState {
     async fn judge(&self, node: NodeId, silence: &AtomicU32) {
         let (mut judged, mut is_up) = (None::<Holder>, true);
         loop {
-            sleep(if is_up { self.paced_for(node, TICK) } else { TICK }).await;
+            sleep_until(self.in_step(if is_up { self.paced_for(node, TICK) } else { TICK })).await;
             let catalog = self.instance.applied.borrow().replica.catalog.clone();
             is_up = catalog.is_up(node);
             let Some(holder) = catalog.holder(node) else { continue };
@@ -223,6 +236,7 @@ impl LeaderState {
 
     /// Keeps the catalog's list of the nodes that are short of CPU up to date.
     pub(super) async fn relieve(&self) {
+        let mut steadying = Steadying::default();
         loop {
             // By then all have answered a new leader. It also bounds how often the list changes.
             sleep(HEARTBEAT).await;
@@ -230,8 +244,9 @@ impl LeaderState {
             let nodes = loop {
                 let share = |(node, reply): (&NodeId, &HeartbeatReply)| Some((*node, reply.fitness.cpu?));
                 let shares = self.node.0.heartbeat_replies.borrow().iter().filter_map(share).collect();
-                let nodes = to_relieve(&shares, catalog.members.relieved());
-                if nodes != *catalog.members.relieved() {
+                let before = catalog.members.relieved();
+                let nodes = steadying.lasting(to_relieve(&shares, before), before, Instant::now().into_std());
+                if nodes != *before {
                     break nodes;
                 }
                 sleep(self.node.0.network.stretched(TICK / 2)).await;

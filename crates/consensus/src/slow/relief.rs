@@ -1,6 +1,7 @@
 //! Which nodes to relieve of work, because they are much shorter of CPU than the others.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
 
 use tessera_catalog::policy::median;
 use tessera_catalog::{NodeId, Shortage};
@@ -16,6 +17,8 @@ const NODES_PER_SHORT_ONE: usize = 4;
 const NODES_PER_RELIEVED_ONE: usize = 10;
 /// Of fewer, none can be spared.
 const NODES_MIN: usize = 3;
+/// A shortage that ends within the first of these times was not worth two commits. For the second, each must then have lasted that long.
+const FLICKER: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 
 /// The worst nodes, given those that were relieved `before`.
 pub fn to_relieve(
@@ -45,6 +48,33 @@ pub fn to_relieve(
     short.sort_unstable_by_key(|(badness, node, _)| (*badness, *node));
     short.truncate(if would_help { nodes.len().div_ceil(NODES_PER_RELIEVED_ONE) } else { 0 });
     short.into_iter().map(|(_, node, shortage)| (node, shortage)).collect()
+}
+
+/// Keeps shortages that come and go out of the catalog. Where there have been none, a node is relieved at once.
+#[derive(Default)]
+pub struct Steadying {
+    short_since: BTreeMap<NodeId, Instant>,
+    flickered_at: Option<Instant>,
+}
+
+impl Steadying {
+    /// Those of the nodes that are `short` just now which are to be relieved.
+    pub fn lasting(
+        &mut self,
+        mut short: BTreeMap<NodeId, Shortage>,
+        before: &BTreeMap<NodeId, Shortage>,
+        now: Instant,
+    ) -> BTreeMap<NodeId, Shortage> {
+        for (_, since) in self.short_since.extract_if(.., |node, _| !short.contains_key(node)) {
+            self.flickered_at = (now - since < FLICKER.0).then_some(now).or(self.flickered_at);
+        }
+        let is_wary = self.flickered_at.is_some_and(|at| now - at < FLICKER.1);
+        short.retain(|node, shortage| {
+            let since = *self.short_since.entry(*node).or_insert(now);
+            !is_wary || shortage.is_limit || before.contains_key(node) || now - since >= FLICKER.0
+        });
+        short
+    }
 }
 
 impl crate::Consensus {
@@ -87,4 +117,24 @@ fn a_few_nodes_that_have_much_less_than_the_others_are_relieved() {
     let on_one_machine = (0..6)
         .map(|node| (NodeId(node), CpuShare { allowed: 100, left: 100 * (node as u8).min(1), cores: 0 }));
     assert!(to_relieve(&on_one_machine.collect(), &BTreeMap::new()).is_empty());
+}
+
+#[test]
+fn shortages_that_come_and_go_change_the_catalog_twice() {
+    // (case, whether the node is short in each quarter of a second, whether it is relieved)
+    let cases = [
+        ("a lasting one", "-xxxxxx-xxxxxx", "-xxxxxx-xxxxxx"),
+        ("flickers", "x-xx--x-xxx-x-", "x-------------"),
+        ("a lasting one among them", "x-x-xxxxxxx-x-", "x-------xxx---"),
+    ];
+    for (case, short, expected) in cases {
+        let (mut steadying, mut relieved, mut now) = (Steadying::default(), BTreeMap::new(), Instant::now());
+        let found = short.chars().map(|it| {
+            let short = (it == 'x').then_some((NodeId(0), Shortage { percent: 50, is_limit: false }));
+            now += Duration::from_millis(250);
+            relieved = steadying.lasting(short.into_iter().collect(), &relieved, now);
+            if relieved.is_empty() { '-' } else { 'x' }
+        });
+        assert_eq!(String::from_iter(found), expected, "{case}");
+    }
 }
