@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use child::{Entry, Parent, STACK_BYTES, entry, serve, tie_to_parent};
 pub use pool::{Lease, Pool};
-pub use process::{Sandbox, is_available, own_executable, use_executable};
+pub use process::{Sandbox, is_available, own_executable, start_with_this_priority, use_executable};
 
 /// Work for a sandbox. It must be among the entries that the executable gives to [`serve`].
 pub trait Task: Serialize + DeserializeOwned {

@@ -2,6 +2,8 @@
 //!
 //! Whenever they have more than that together, some are killed: the idle first, then those whose tasks are waiting
 //! their turn, and then the largest. So a crowd of large tasks cannot keep a small one out.
+//!
+//! They are started one at a time, and the more seldom the longer that takes. Tasks that queue for lack of CPU would only be later for more starts.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -16,6 +18,8 @@ use crate::{Ended, Message, Sandbox, Task, Usage};
 
 /// A start costs as much as several small queries, so a burst of those had better wait for each other.
 const START_EVERY: Duration = Duration::from_millis(10);
+/// A start is over once the sandbox speaks, or has worked for the first of these times. The next waits for that no longer than the second.
+const START_TIME_MAX: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 /// What the allocator keeps to itself saves page faults, but counts against the task. So it keeps freed memory for a millisecond
 /// for so much of the task's room.
 const ROOM_BYTES_PER_MS: usize = 6 << 20;
@@ -53,6 +57,8 @@ pub struct Lease<'a> {
     pool: &'a Pool,
     id: Pid,
     sandbox: Mutex<Option<Sandbox>>,
+    /// When its start began, until that is over.
+    starting: Mutex<Option<Instant>>,
     is_spoilt: AtomicBool,
     /// Its sandbox may be another task's then.
     is_done: AtomicBool,
@@ -70,12 +76,16 @@ impl Pool {
             ..CRAMPED_BYTES => 0,
             _ => (self.task_bytes_max / ROOM_BYTES_PER_MS).clamp(10, 100),
         };
-        let sandbox = self.take_idle().map_or_else(|| Sandbox::keeping_freed_memory(kept_ms), Ok)?;
+        let idle = self.take_idle();
+        let starting = idle.is_none().then(Instant::now);
+        let sandbox = idle.map_or_else(|| Sandbox::keeping_freed_memory(kept_ms), Ok);
+        let sandbox = sandbox.inspect_err(|_| self.end_start(starting))?;
         self.members.lock().sizes.entry(sandbox.id()).or_insert((State::Working, 0));
         Ok(Lease {
             pool: self,
             id: sandbox.id(),
             sandbox: Mutex::new(Some(sandbox)),
+            starting: starting.into(),
             is_spoilt: false.into(),
             is_done: false.into(),
         })
@@ -101,10 +111,18 @@ impl Pool {
                 return Some(sandbox);
             }
             let Some(next_start) = members.next_start.filter(|&next| next > Instant::now()) else {
-                members.next_start = Some(Instant::now() + START_EVERY);
+                members.next_start = Some(Instant::now() + START_TIME_MAX.1);
                 return None;
             };
             self.has_idle.wait_until(&mut members, next_start);
+        }
+    }
+
+    /// Sets the time of the next start, if one `began`.
+    fn end_start(&self, began: Option<Instant>) {
+        if let Some(began) = began {
+            self.members.lock().next_start = Some(began + time_between_starts(began.elapsed()));
+            self.has_idle.notify_all();
         }
     }
 
@@ -120,6 +138,11 @@ impl Pool {
             members.forget(victim);
         }
     }
+}
+
+/// A start that has `taken` long is followed by a pause of nearly as long.
+fn time_between_starts(taken: Duration) -> Duration {
+    (taken + taken.saturating_sub(START_EVERY)).clamp(START_EVERY, START_TIME_MAX.1)
 }
 
 impl Members {
@@ -146,11 +169,14 @@ impl Lease<'_> {
         let mut watch = |usage: Usage| {
             usage.check(Duration::MAX, pool.task_bytes_max)?;
             pool.note(*id, usage.memory_bytes);
+            pool.end_start(self.starting.lock().take_if(|_| usage.cpu_time >= START_TIME_MAX.0));
             watch(usage)
         };
         sandbox.begin(task)?;
         let outcome = loop {
-            match sandbox.next::<T, E>(&mut watch)? {
+            let message = sandbox.next::<T, E>(&mut watch)?;
+            pool.end_start(self.starting.lock().take());
+            match message {
                 Message::Call(call) => sandbox.reply(&answer(call)?)?,
                 Message::Done(outcome) => break outcome,
             }
@@ -194,8 +220,21 @@ impl Lease<'_> {
 
 impl Drop for Lease<'_> {
     fn drop(&mut self) {
+        self.pool.end_start(self.starting.get_mut().take());
         if self.sandbox.get_mut().is_some() {
             self.pool.members.lock().forget(self.id);
         }
+    }
+}
+
+#[test]
+fn no_sandbox_is_started_while_another_is_starting() {
+    let pool = Pool::new(0, 0);
+    let began = Instant::now();
+    assert!(pool.take_idle().is_none());
+    assert!(pool.members.lock().next_start >= Some(began + START_TIME_MAX.1));
+    // (the milliseconds that a start took, those from its beginning to the next)
+    for (taken, expected) in [(2, 10), (10, 10), (60, 110), (5_000, 1_000)] {
+        assert_eq!(time_between_starts(Duration::from_millis(taken)).as_millis(), expected);
     }
 }

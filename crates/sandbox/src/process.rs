@@ -47,7 +47,10 @@ pub struct Sandbox {
     /// The kernel's files of these names.
     stat: File,
     statm: File,
+    /// Less the time since then in which it has only waited for a reply.
     looked_at: Instant,
+    /// Since when it has been waiting for one.
+    called_at: Option<Instant>,
     cpu_time_before: Option<Duration>,
 }
 
@@ -84,6 +87,7 @@ impl Sandbox {
                 stat,
                 statm,
                 looked_at: Instant::now(),
+                called_at: None,
                 cpu_time_before: None,
             })
         };
@@ -92,12 +96,14 @@ impl Sandbox {
 
     /// Gives it a task. [`Sandbox::next`] must follow.
     pub fn begin<T: Task>(&mut self, task: &T) -> Result<(), Ended> {
-        (self.looked_at, self.cpu_time_before) = (Instant::now(), None);
+        (self.looked_at, self.called_at, self.cpu_time_before) = (Instant::now(), None, None);
         self.reply(&(T::NAME, task))
     }
 
     /// Answers the task's call. [`Sandbox::next`] must follow.
     pub fn reply(&mut self, reply: &impl Serialize) -> Result<(), Ended> {
+        // Or else a busy node, whose replies are late, would pay for a look after each.
+        self.looked_at += self.called_at.take().map_or(Duration::ZERO, |at| at.elapsed());
         wire::send(self.socket.get_ref(), reply).map_err(|_| self.cause_of_death())
     }
 
@@ -125,6 +131,7 @@ impl Sandbox {
         let mut message = wire::buffer_for(length).map_err(|_| Ended::OverLimit("is too large".into()))?;
         fill(message.len(), &mut message)?;
         let message: Result<_, String> = postcard::from_bytes(&message).expect("the child's own message");
+        self.called_at = Some(Instant::now());
         Ok(message.map_err(Ended::Panicked)?)
     }
 
@@ -187,23 +194,32 @@ fn two_numbers(file: &File, position: usize) -> [u64; 2] {
     [(); 2].map(|()| fields.next().and_then(|field| field.parse().ok()).unwrap_or(0))
 }
 
+type Order = (Command, mpsc::Sender<io::Result<Child>>);
+
+/// Has all later sandboxes inherit the priority of this thread, and not that of whichever first needs one.
+pub fn start_with_this_priority() -> io::Result<()> {
+    starter().map(drop)
+}
+
 /// A child is [tied](crate::tie_to_parent) to the thread that starts it, so all are started by one that never ends.
-fn spawn(command: Command) -> io::Result<Child> {
-    type Order = (Command, mpsc::Sender<io::Result<Child>>);
+fn starter() -> io::Result<mpsc::Sender<Order>> {
     /// With the id of the thread's process: a fork, as of Python, has no such thread yet.
     static STARTER: Mutex<Option<(u32, mpsc::Sender<Order>)>> = Mutex::new(None);
-    let (mut starter, (sender, started)) = (STARTER.lock(), mpsc::channel());
-    let (_, orders) = match &mut *starter {
-        Some(known) if known.0 == std::process::id() => known,
+    match &mut *STARTER.lock() {
+        Some((process, orders)) if *process == std::process::id() => Ok(orders.clone()),
         unknown => {
             let (orders, received) = mpsc::channel::<Order>();
             let obey = |(mut command, sender): Order| drop(sender.send(command.spawn()));
             std::thread::Builder::new()
                 .name("sandboxes".into())
                 .spawn(move || received.into_iter().for_each(obey))?;
-            unknown.insert((std::process::id(), orders))
+            Ok(unknown.insert((std::process::id(), orders)).1.clone())
         }
-    };
-    orders.send((command, sender)).map_err(|_| ErrorKind::BrokenPipe)?;
+    }
+}
+
+fn spawn(command: Command) -> io::Result<Child> {
+    let (sender, started) = mpsc::channel();
+    starter()?.send((command, sender)).map_err(|_| ErrorKind::BrokenPipe)?;
     started.recv().map_err(io::Error::other)?
 }
