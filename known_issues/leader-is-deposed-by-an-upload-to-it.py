@@ -5,11 +5,9 @@
 machine does with its part of a night, and it gets eight look-ups. It loses the lead, and queries wait for seconds or get 503. Among 200 machines of one
 core that happened 3 s after a night began, and again beside four counts.
 
-Cause: peer/lanes.rs counts on the scheduler to run "a thread that mostly sleeps" soon. The leader's urgent threads do not mostly sleep: heartbeats, pings
-and one call for each read (consensus/leader/follower.rs:push, ping.rs, read.rs) take half a core among 200 nodes. They have the same priority as
-`tessera ingest`, uploads, handshakes and look-ups (node/priority.rs lowers only runs and heavy reads), so a few of those leave them less than they need. Raft's heartbeats
-then wait in one queue with 200 nodes' calls, for longer than the lease of 0.8 s. The voters are not strained themselves, and the leader's strain could
-reach them only by the heartbeats that are late (consensus/succession.rs).
+Cause: Raft has threads of its own (peer/lanes.rs), but they have no more right to the core than `tessera ingest`, uploads, look-ups and the urgent
+threads, and a process cannot raise its priority. The first query of each node also makes it shake hands with the voters, who are then late, so that
+all turn to the leader (consensus/majority.rs). Under a quota each ready thread holds Raft's up for a whole slice, several times in one heartbeat.
 
 It shows in about half of the runs, so repeat a pass.
 With CONTROL=1 the same work goes to a voter that does not lead. It also passes with OUTSIDE=1, which gives the sender CPU of its own.

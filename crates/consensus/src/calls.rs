@@ -10,7 +10,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, NodeId};
-use tessera_peer::{Addressee, Call, PeerError, ProcessName};
+use tessera_peer::{Addressee, Call, Lane, PeerError, ProcessName};
 
 use crate::{Consensus, Error};
 
@@ -29,8 +29,11 @@ pub struct Wire<R>(pub R);
 
 impl<R: Request> Call for Wire<R> {
     const NAME: &'static str = R::NAME;
-    const IS_URGENT: bool = true;
     type Reply = Result<R::Reply, Error>;
+
+    fn lane(&self) -> Lane {
+        Lane::Urgent
+    }
 }
 
 /// The process that `catalog` has on record for a member.

@@ -32,6 +32,7 @@ pub use addressee::{Addressee, ProcessName};
 pub use blocking::BlockingStream;
 pub use channel::{Channel, Receiver, Sender};
 pub use error::PeerError;
+pub use lanes::Lane;
 pub use network::{Call, Network, offset_port};
 pub use room::Room;
 pub use secret::{Secret, crypto_provider};

@@ -45,15 +45,17 @@ const OWN_DELAY_MAX: Duration = Duration::from_millis(250);
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique among calls, such as `files.read`.
     const NAME: &'static str;
-    /// Whether a node is taken for failed if this is late. It then has connections and threads that no other work holds up,
-    /// so its handler must do little.
-    const IS_URGENT: bool = false;
     /// Whether the reply is a part of a file. The call then has a connection to itself, as any large request has.
     const HAS_BULK_REPLY: bool = false;
     /// Whether the handler is dropped, wherever it waits, when the caller gives up. It must then leave nothing half done.
     const ENDS_WITH_CALLER: bool = false;
     /// What the handler answers; a `Result` if it can fail.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// The lane in which it travels, and is answered.
+    fn lane(&self) -> Lane {
+        Lane::Ordinary
+    }
 }
 
 #[derive(Clone)]
@@ -144,9 +146,18 @@ impl Network {
         usual.saturating_add((usual / 100).saturating_mul(self.strain_percent.load(Relaxed)))
     }
 
-    /// Starts threads for the [urgent](Call::IS_URGENT) calls, which last as long as the process. The current runtime keeps the others.
-    pub fn with_urgent_threads(self) -> io::Result<Self> {
-        Ok(Self { runtimes: Runtimes::separate()?, ..self })
+    /// Gives each [`Lane`] a runtime of its own. The current one keeps the ordinary calls. The new threads last as long as the process.
+    pub fn with_threads_for_lanes(self, bulk: Handle) -> io::Result<Self> {
+        Ok(Self { runtimes: Runtimes::separate(bulk)?, ..self })
+    }
+
+    /// Does `work` on the runtime of a lane, with the tasks that it spawns. Dropping the future stops it.
+    pub async fn in_lane<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        self.runtimes.run(lane, work).await
     }
 
     /// The runtime of the urgent calls.
@@ -227,15 +238,14 @@ impl Network {
     ) -> Result<C::Reply, PeerError> {
         let number = Piece::FIRST_CALL + self.calls_made.fetch_add(1, Relaxed);
         let frame = wire::encode_frame(&(Head::Call { number, name: C::NAME, to }, request))?;
-        let lane = if C::IS_URGENT { Lane::Urgent } else { Lane::Ordinary };
+        let lane = request.lane();
         let is_alone = C::HAS_BULK_REPLY || frame.len() > lane.shared_bytes_max();
         let call = Outgoing { number, frame, lane, is_alone, limit };
-        let (reply, link) = match lane {
-            Lane::Ordinary => self.exchange(address, call).boxed().await?,
-            Lane::Urgent => {
-                let (network, address) = (self.clone(), address.to_owned());
-                self.urgently(async move { network.exchange(&address, call).boxed().await }).await?
-            }
+        let (reply, link) = if lane.is_urgent() {
+            let (network, address) = (self.clone(), address.to_owned());
+            self.in_lane(lane, async move { network.exchange(&address, call).boxed().await }).await?
+        } else {
+            self.exchange(address, call).boxed().await?
         };
         let reply: Result<C::Reply, Declined> = postcard::from_bytes(&reply).map_err(io::Error::other)?;
         if let Err(Declined::Misdirected) = reply {

@@ -24,7 +24,7 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// All connections to one address: by lane, the shared one and those for large calls.
 #[derive(Default)]
-pub(crate) struct Peer([[Arc<Pool>; 2]; 2]);
+pub(crate) struct Peer([[Arc<Pool>; 2]; Lane::ALL.len()]);
 
 #[derive(Default)]
 struct Pool {

@@ -25,12 +25,12 @@ pub(crate) const STEP_BYTES: usize = 64 << 20;
 
 /// The flags in the last byte of a greeting. Only the end that dials says the lane.
 const HAS_SECRET: u8 = 1;
-const IS_URGENT: u8 = 2;
+const LANE_SHIFT: u8 = 1;
 
 /// The first bytes in each direction, sent in the clear so that a mismatch can be explained.
 /// Forging them gains nothing: a node with a secret never goes on without TLS.
 pub(crate) fn greeting(has_secret: bool, lane: Lane) -> [u8; 9] {
-    let flags = if has_secret { HAS_SECRET } else { 0 } | if lane == Lane::Urgent { IS_URGENT } else { 0 };
+    let flags = if has_secret { HAS_SECRET } else { 0 } | (lane as u8) << LANE_SHIFT;
     let mut greeting = *b"tessera??";
     greeting[7..].copy_from_slice(&[WIRE_FORMAT, flags]);
     greeting
@@ -46,7 +46,7 @@ pub(crate) fn check_greeting(theirs: [u8; 9], has_secret: bool) -> Result<Lane, 
     } else if (flags & HAS_SECRET != 0) != has_secret {
         "only one of the two nodes has a secret".to_owned()
     } else {
-        return Ok(if flags & IS_URGENT == 0 { Lane::Ordinary } else { Lane::Urgent });
+        return Ok(Lane::ALL[usize::from(flags >> LANE_SHIFT) % Lane::ALL.len()]);
     };
     Err(PeerError::Refused(reason))
 }

@@ -1,11 +1,12 @@
 //! Calls and streams over real sockets.
 
 use std::io::{Read, Write};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_peer::{Addressee, Call, Network, PeerError, ProcessName, Secret};
+use tessera_peer::{Addressee, Call, Lane, Network, PeerError, ProcessName, Secret};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -264,4 +265,58 @@ async fn a_transfer_outlasts_its_limit_for_as_long_as_it_makes_progress() {
     let (caller, request, limit) = (network(None), Echo(vec![7; 120].into()), Duration::from_secs(5));
     assert_eq!(caller.transfer(&slow.address, &request, limit).await.unwrap(), request.0);
     assert!(matches!(caller.transfer(&slow.address, &Hang, limit / 50).await, Err(PeerError::TimedOut)));
+}
+
+/// Its handler keeps its thread until the server's lock is free, if it says so.
+#[derive(Serialize, Deserialize)]
+struct InLane {
+    lane: usize,
+    keeps_thread: bool,
+}
+
+const LANES: [Lane; 4] = [Lane::Ordinary, Lane::Urgent, Lane::Raft, Lane::Bulk];
+
+impl Call for InLane {
+    const NAME: &'static str = "in-lane";
+    type Reply = ();
+
+    fn lane(&self) -> Lane {
+        LANES[self.lane]
+    }
+}
+
+#[tokio::test]
+async fn a_lane_answers_while_all_threads_of_the_others_are_kept() {
+    let one_thread = || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        Box::leak(Box::new(runtime.unwrap())).handle().clone()
+    };
+    for free in 0..LANES.len() {
+        let (ordinary, bulk, client) = (one_thread(), one_thread(), network(Some("one")));
+        let start = ordinary.spawn(async { network(Some("one")).with_threads_for_lanes(bulk).unwrap() });
+        let (server, lock) = (start.await.unwrap(), Arc::new(tokio::sync::RwLock::new(())));
+        let (to, (kept, mut keeping)) = (echoing(&server).await, tokio::sync::mpsc::unbounded_channel());
+        let held = lock.clone().write_owned().await;
+        server.handle(move |InLane { lane, keeps_thread }| {
+            if keeps_thread {
+                _ = kept.send(lane);
+                drop(futures::executor::block_on(lock.read()));
+            }
+            async {}
+        });
+        let call = |lane, keeps_thread| {
+            let (client, to) = (client.clone(), to.clone());
+            tokio::spawn(async move { client.call(&to, &InLane { lane, keeps_thread }, PATIENCE).await })
+        };
+        // The urgent threads accept all connections.
+        for lane in 0..LANES.len() {
+            call(lane, false).await.unwrap().unwrap();
+        }
+        for lane in (0..LANES.len()).filter(|lane| *lane != free) {
+            (0..8).for_each(|_| drop(call(lane, true)));
+            while keeping.recv().await != Some(lane) {}
+        }
+        call(free, false).await.unwrap().unwrap();
+        drop(held);
+    }
 }

@@ -172,8 +172,11 @@ pub struct Ping(pub Vec<u8>);
 
 impl Call for Ping {
     const NAME: &'static str = "run.ping";
-    const IS_URGENT: bool = true;
     type Reply = ();
+
+    fn lane(&self) -> tessera_peer::Lane {
+        tessera_peer::Lane::Urgent
+    }
 }
 
 /// Asks the coordinator for the details of an attempt's report so far, as JSON.

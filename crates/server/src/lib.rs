@@ -50,7 +50,10 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     let clients = listen(&config.listen).await?;
     let peers = listen(&offset_port(&config.listen, 1)?).await?;
 
-    let node = Node::open(config, Network::new(secret.as_ref()).with_urgent_threads()?).await?;
+    tessera_sandbox::start_with_this_priority()?;
+    let network =
+        Network::new(secret.as_ref()).with_threads_for_lanes(tessera_node::priority::bulk_runtime())?;
+    let node = Node::open(config, network).await?;
     let reads = Reads::start(&node);
     let [searched, aged, beside, walked, judged] = [(); 5].map(|()| reads.versions.clone());
     let uploads = Uploads::start(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use openraft::{ChangeMembers, EntryPayload, Membership, Precondition, SnapshotPolicy};
-use tessera_peer::Network;
+use tessera_peer::{Lane, Network};
 use tokio::sync::watch;
 
 use super::log::Log;
@@ -36,19 +36,21 @@ impl Instance {
         Ok(log)
     }
 
-    /// Runs an instance on the log that was [stored](Self::store) for it.
+    /// Runs an instance on the log that was [stored](Self::store) for it. Its tasks have the threads of Raft's lane.
     pub fn start(
         log: Log,
         (epoch, id): (Epoch, InstanceId),
         network: Network,
     ) -> BoxFuture<'static, Result<Self, Error>> {
-        Box::pin(async move {
+        let threads = network.clone();
+        let start = async move {
             let machine = Machine::new(log.clone());
             let applied = machine.watch();
             let transport = transport::Transport { network, epoch, log: log.clone() };
             let raft = openraft::Raft::new(id, config(), transport.clone(), log.clone(), machine).await;
             Ok(Self { epoch, id, raft: raft.map_err(io::Error::other)?, applied, log, transport })
-        })
+        };
+        Box::pin(async move { threads.in_lane(Lane::Raft, start).await })
     }
 
     /// Has a leader move towards these voters, always by way of a joint entry. openraft skips that for a single voter, and so
@@ -105,10 +107,13 @@ fn config() -> Arc<openraft::Config> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
     use std::time::Duration;
 
+    use tessera_catalog::Command;
+
     use super::*;
-    use crate::entry::{LogId, StoredMembership};
+    use crate::entry::{LogId, Proposal, StoredMembership};
     use crate::recovery::Location;
 
     #[tokio::test]
@@ -128,5 +133,29 @@ mod tests {
             _ = tokio::time::timeout(Duration::from_millis(50), instance.change_voters([1, 2].into())).await;
         }
         assert_eq!(sizes(), [1, 2]);
+    }
+
+    #[tokio::test]
+    async fn an_instance_commits_while_all_urgent_threads_are_kept() {
+        let (dir, mut replica) = (tempfile::tempdir().unwrap(), Replica::default());
+        let nodes = BTreeMap::from([(1, Location { disk: 1, address: "127.0.0.1:1".into() })]);
+        replica.applied = Some(LogId::new_term_index(0, 1));
+        replica.membership =
+            StoredMembership::new(replica.applied, Membership::new(vec![[1].into()], nodes).unwrap());
+        let log = Instance::store(dir.path().join("seat"), 1, Some(replica)).await.unwrap();
+        let network = Network::new(None).with_threads_for_lanes(tokio::runtime::Handle::current()).unwrap();
+        let start = Instance::start(log, (Epoch::default(), 1), network.clone());
+        let instance = network.urgently(start).await.unwrap();
+        instance.applied.clone().wait_for(|it| it.replica.catalog.runs.term() > 0).await.unwrap();
+
+        let urgent = network.urgent_runtime();
+        let mut kept = Vec::new();
+        for _ in 0..urgent.metrics().num_workers() {
+            let ((keep, released), (begin, begun)) = (mpsc::channel::<()>(), tokio::sync::oneshot::channel());
+            urgent.spawn(async move { (begin.send(()), released.recv()) });
+            kept.push((keep, begun.await));
+        }
+        let write = instance.raft.client_write(Proposal::new(1, Command::InTurn(Vec::new())));
+        tokio::time::timeout(Duration::from_secs(60), write).await.unwrap().unwrap();
     }
 }

@@ -11,7 +11,7 @@ use openraft::raft::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessera_peer::{Call, Network};
+use tessera_peer::{Call, Lane, Network};
 
 use super::log::Log;
 use super::machine::Machine;
@@ -36,9 +36,12 @@ pub(super) struct To<M>(pub (Epoch, InstanceId), pub M);
 
 impl<M: Message> Call for To<M> {
     const NAME: &'static str = M::NAME;
-    const IS_URGENT: bool = true;
     /// With what the receiver knows to have been [passed on](super::stand_in), since any reply may confirm the sender's lead.
     type Reply = Result<(M::Reply, Option<LogId>), Error>;
+
+    fn lane(&self) -> Lane {
+        Lane::Raft
+    }
 }
 
 #[derive(Serialize, Deserialize)]

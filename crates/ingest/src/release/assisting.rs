@@ -49,6 +49,10 @@ struct Help(Chunk, Arc<Order>);
 impl Call for Help {
     const NAME: &'static str = "release.help";
     type Reply = Option<Picked>;
+
+    fn lane(&self) -> tessera_peer::Lane {
+        tessera_peer::Lane::Bulk
+    }
 }
 
 struct HandedOver {

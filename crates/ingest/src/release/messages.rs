@@ -161,4 +161,8 @@ pub(super) struct Entries {
 impl Call for Entries {
     const NAME: &'static str = "release.entries";
     type Reply = Result<(), String>;
+
+    fn lane(&self) -> tessera_peer::Lane {
+        tessera_peer::Lane::Bulk
+    }
 }

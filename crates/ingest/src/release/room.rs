@@ -7,8 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_node::{Error, Node};
-use tokio::runtime::Handle;
+use tessera_node::{Error, Node, priority};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::Name;
@@ -45,12 +44,13 @@ pub(super) fn memory_bytes(node: &Node) -> usize {
     (node.config.memory().uploads / 2) as usize
 }
 
-/// Begins `work` on a thread that ends with it. Those of a pool would each keep the memory that they have last had.
+/// Begins `work` on a thread that yields to look-ups, and ends with it. Those of a pool would each keep the memory that they have last had.
 pub(super) fn on_own_thread<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     work: W,
 ) -> impl Future<Output = Result<T, Error>> + use<T, W> {
-    let ((done, outcome), runtime) = (oneshot::channel(), Handle::current());
+    let ((done, outcome), runtime) = (oneshot::channel(), priority::bulk_runtime());
     let begun = std::thread::Builder::new().name("release".into()).spawn(move || {
+        priority::lower_for_bulk();
         let _runtime = runtime.enter();
         _ = done.send(work());
     });

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Label};
-use tessera_peer::{Addressee, Call, PeerError, Room};
+use tessera_peer::{Addressee, Call, Lane, PeerError, Room};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::stored::{PART_BYTES_MAX, Part, label_of};
@@ -27,6 +27,8 @@ const VERIFY_TIME_MAX: Duration = Duration::from_secs(300);
 /// The parts that need no room. A node writes to few others at once, but all may read from it.
 const SMALL_WRITE_BYTES: u64 = 1 << 20;
 const SMALL_READ_BYTES: u64 = 128 << 10;
+/// An update or a thin round waits for such a write, which with its labels still shares a connection.
+const PROMPT_WRITE_BYTES: usize = 48 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Write {
@@ -47,6 +49,11 @@ impl Write {
 impl Call for Write {
     const NAME: &'static str = "files.write";
     type Reply = Result<(), FileError>;
+
+    fn lane(&self) -> Lane {
+        let bytes: usize = self.parts.iter().map(|part| part.bytes.len()).sum();
+        if bytes > PROMPT_WRITE_BYTES { Lane::Bulk } else { Lane::Ordinary }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +67,10 @@ impl Call for Read {
     const NAME: &'static str = "files.read";
     const HAS_BULK_REPLY: bool = true;
     type Reply = Result<Part, FileError>;
+
+    fn lane(&self) -> Lane {
+        Lane::Bulk
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use tessera_catalog::NodeId;
 use tessera_consensus::addressee;
 use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::Node;
-use tessera_peer::Addressee;
+use tessera_peer::{Addressee, Lane};
 use tessera_query::{Error, SpillExtent};
 
 use super::leases::{Leases, QueryInfo, SpillFile};
@@ -105,6 +105,10 @@ struct Keep {
 impl tessera_peer::Call for Keep {
     const NAME: &'static str = "read.spill";
     type Reply = Result<SpillExtent, SpillError>;
+
+    fn lane(&self) -> Lane {
+        Lane::Bulk
+    }
 }
 
 async fn keep(leases: Arc<Leases>, Keep { query, bytes }: Keep) -> Result<SpillExtent, SpillError> {
@@ -155,6 +159,10 @@ struct Fetch(Vec<SpillExtent>);
 impl tessera_peer::Call for Fetch {
     const NAME: &'static str = "read.spilled";
     type Reply = Result<Vec<ByteBuf>, String>;
+
+    fn lane(&self) -> Lane {
+        Lane::Bulk
+    }
 }
 
 pub(super) fn start(leases: &Arc<Leases>) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::NodeId;
 use tessera_failpoints::failpoint;
 use tessera_node::priority::spawn_in_background;
-use tessera_peer::{Addressee, Call};
+use tessera_peer::{Addressee, Call, Lane};
 use tessera_query::{Reply, Request};
 use tokio_util::sync::CancellationToken;
 
@@ -34,6 +34,10 @@ impl Call for Ask {
     const ENDS_WITH_CALLER: bool = true;
     /// [`Replies`], encoded by the thread that made them: a large one would hold up the tasks that serve look-ups.
     type Reply = Result<Bytes, Unanswered>;
+
+    fn lane(&self) -> Lane {
+        if self.weight >= Weight::Heavy { Lane::Bulk } else { Lane::Ordinary }
+    }
 }
 
 /// One for each request.
