@@ -27,7 +27,6 @@ fn stage(path: &std::path::Path, piece_bytes: usize) -> Outcome<[f64; 6]> {
     let ((format, compression), scope) =
         (Format::of_path(path)?, Scope::of_batch("b").in_graph(Some("x:graph"))?);
     let pieces = Pieces::new(std::fs::File::open(path)?, format, compression, scope, &Budget::unlimited());
-    let pieces = if std::env::var_os("AT_ONCE").is_some() { pieces.parsed_at_once() } else { pieces };
     let (mut pieces, hasher) = (pieces.with_piece_bytes(piece_bytes), Hasher::new([1; 16]));
     let (mut part, mut seconds) = (Part::new(&std::env::temp_dir(), 100 << 20), [0.0; 6]);
     while let Some(piece) = timed(&mut seconds[0], || pieces.next()) {

@@ -11,15 +11,12 @@ use crate::document::{Document, LeftOut, Parse};
 use crate::line_ends::LineFeeds;
 use crate::lines::Census;
 use crate::turtle::{self, Cut, Cutter, Part};
-use crate::{Budget, Chunk, ChunkBuilder, Compression, Error, Format, Opening, Room, Scope, lines};
+use crate::{Budget, Chunk, Compression, Error, Format, Opening, Room, Scope, lines};
 
 /// About 250,000 triples.
 pub(crate) const PIECE_BYTES: usize = 32 << 20;
 /// Lines are read this much at a time, which is then looked at while it is in the core's cache.
 const STEP_BYTES: usize = 32 << 10;
-
-/// So much text stays in the core's cache until it is [parsed at once](Pieces::parsed_at_once).
-const CACHED_BYTES: usize = 128 << 10;
 
 /// The pieces of one stream. It ends after the first error.
 pub struct Pieces<'a> {
@@ -50,7 +47,6 @@ struct Lines<'a> {
     /// The start of a long line that the last piece has left for the next, and its room.
     begun: (Vec<u8>, Room),
     transactions: lines::Transactions,
-    is_parsed_at_once: bool,
 }
 
 /// Part of a stream. It is valid only if it parses, and the stream only if all its pieces do.
@@ -105,7 +101,6 @@ impl<'a> Pieces<'a> {
                 lines_before: 0,
                 begun,
                 transactions: Default::default(),
-                is_parsed_at_once: false,
             })
         } else if matches!(format, Format::Turtle | Format::TriG) {
             Rest::Turtle(Box::new(Cutter::new(opening.of(text), format, scope, room.another())), format)
@@ -141,15 +136,6 @@ impl<'a> Pieces<'a> {
     #[must_use]
     pub fn with_piece_bytes(self, bytes: usize) -> Self {
         Self { piece_bytes: bytes.max(1), ..self }
-    }
-
-    /// Parses lines as they are read, which is quicker if no other thread could do so meanwhile. The pieces have the same triples.
-    #[must_use]
-    pub fn parsed_at_once(mut self) -> Self {
-        if let Some(Rest::Lines(lines)) = &mut self.rest {
-            lines.is_parsed_at_once = true;
-        }
-        self
     }
 }
 
@@ -190,17 +176,7 @@ impl Rest<'_> {
                     document.next_chunk(bytes, room).map_err(|error| error.after_lines(*lines_before))?;
                 Ok(chunk.map(Content::Parsed))
             }
-            Self::Lines(lines) if lines.is_parsed_at_once => lines.parse(bytes, room),
-            Self::Lines(lines) => {
-                let (format, lines_before) = (lines.format, lines.lines_before);
-                let text = lines.cut(bytes, room, 0)?;
-                Ok(text.map(|(text, _)| Content::Lines {
-                    text,
-                    format,
-                    scope: lines.scope.clone(),
-                    lines_before,
-                }))
-            }
+            Self::Lines(lines) => lines.cut(bytes, room),
             Self::Chunks(stream, scope) => {
                 Ok(SentChunk::read(stream, room)?.map(|chunk| Content::Sent(chunk, scope.clone())))
             }
@@ -209,48 +185,22 @@ impl Rest<'_> {
 }
 
 impl Lines<'_> {
-    /// Makes one chunk of about so many `bytes` of text.
-    fn parse(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Content>, Error> {
-        let (mut chunk, mut text_bytes, mut held_bytes) = (None, 0, 0);
-        while text_bytes < bytes
-            && held_bytes < room.ample_bytes()
-            && (text_bytes == 0 || self.begun.0.is_empty())
-        {
-            let lines_before = self.lines_before;
-            let Some((text, parsing_bytes)) =
-                self.cut(CACHED_BYTES.min(bytes - text_bytes), room, held_bytes)?
-            else {
-                break;
-            };
-            let so_far = chunk.unwrap_or_else(|| {
-                ChunkBuilder::for_text(match text.len() < CACHED_BYTES {
-                    true => text.len(),
-                    false => bytes.min(room.ample_bytes() / 3),
-                })
-            });
-            let refuse = |error: Error| Err(error.after_lines(lines_before));
-            chunk = Some(lines::parse_into(so_far, text.as_slice(), self.format, &self.scope, refuse)?);
-            (text_bytes, held_bytes) = (text_bytes + text.len(), parsing_bytes);
-        }
-        Ok(chunk.map(|it| Content::Parsed(it.finish())))
-    }
-
-    /// About as much text as is asked for, or else a single line. It comes with the `room` that parsing it takes, beside what is held already.
-    fn cut(
-        &mut self,
-        bytes: usize,
-        room: &mut Room,
-        held_bytes: usize,
-    ) -> Result<Option<(Vec<u8>, usize)>, Error> {
+    /// A piece is about as large as is asked for, or else it is a single line.
+    fn cut(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Content>, Error> {
         let Self {
-            stream, format, lines_before: lines_so_far, begun: (begun, begun_room), transactions, ..
+            stream,
+            format,
+            scope,
+            lines_before: lines_so_far,
+            begun: (begun, begun_room),
+            transactions,
         } = self;
         let mut text = std::mem::take(begun);
         begun_room.shrink_to(0);
         // With room for the rest of an ordinary line, so that the text is never moved.
         text.reserve_exact((bytes.min(room.ample_bytes() / 3) + 4096).saturating_sub(text.len()));
         let (lines_before, mut parsing_bytes, mut rest_bytes) =
-            (*lines_so_far, held_bytes + Census::of(&text).parsing_bytes, 0);
+            (*lines_so_far, Census::of(&text).parsing_bytes, 0);
         loop {
             let start = text.len();
             let is_full = start >= bytes || parsing_bytes >= room.ample_bytes();
@@ -274,7 +224,7 @@ impl Lines<'_> {
                 *begun = text.split_off(end + 1);
                 text.shrink_to_fit();
                 parsing_bytes -= Census::of(begun).parsing_bytes;
-                room.shrink_to(held_bytes + text.len());
+                room.shrink_to(text.len());
                 begun_room.grow_to(begun.len(), "a line")?;
                 break;
             }
@@ -285,7 +235,7 @@ impl Lines<'_> {
                 *lines_so_far += 1;
                 break;
             }
-            room.grow_to(held_bytes + text.len(), "a line")?;
+            room.grow_to(text.len(), "a line")?;
         }
         room.grow_to(parsing_bytes, "a line")?;
         if text.is_empty() {
@@ -293,7 +243,12 @@ impl Lines<'_> {
         } else if *format == Format::Patch {
             transactions.follow(&text, lines_before);
         }
-        Ok((!text.is_empty()).then_some((text, parsing_bytes)))
+        Ok((!text.is_empty()).then(|| Content::Lines {
+            text,
+            format: *format,
+            scope: scope.clone(),
+            lines_before,
+        }))
     }
 }
 
