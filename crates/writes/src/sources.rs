@@ -3,7 +3,7 @@
 //! Invariant: this follows from those parts of the batches' records that nothing ever rewrites. So whatever keeps the records, such as
 //! sealing, a purge, a backup or a salvage, keeps the sources too, and a withdrawal or a draft changes them as it changes the rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
@@ -294,7 +294,8 @@ impl Sources {
         let (graphs, source) = (release.released_graphs()?, release.graph.as_deref()?);
         let is_foreign =
             |graph: &&String| self.head_before(graph, sequence).is_some_and(|it| it.source != source);
-        let is_forgotten = |graph: &String| !graphs.named.contains(graph) && !graphs.emptied.contains(graph);
+        let known = HashSet::<_>::from_iter(graphs.named.iter().chain(&graphs.emptied));
+        let is_forgotten = |graph: &String| !known.contains(graph);
         let found = release.graphs_of_quads().find(is_foreign).cloned();
         let found = found.or_else(|| self.graphs_of(source, sequence).find(is_forgotten));
         found.or_else(|| release.difference().and_then(|_| self.taken_from(source, sequence)))
