@@ -19,8 +19,10 @@ use crate::copies::{are_enough, counted, too_few_machines};
 use crate::holders::call;
 
 /// One call has the copies up to one of these limits. A holder has so many calls, and reads so many copies of each, at a time.
-const CALL_BYTES: u64 = 8 << 20;
+const CALL_BYTES: (u64, u64) = (8 << 20, 32 << 20);
 const CALL_FILES: usize = 64;
+/// The bytes are such a part of all that the holder has, within those bounds. More calls would only keep the node that asks busy.
+const CALLS_WANTED: u64 = 32;
 const CALLS_AT_ONCE: usize = 2;
 const READS_AT_ONCE: usize = 4;
 /// A holder that ends no call for so long is passed over, if another can take its place. Otherwise it need only show signs of life.
@@ -69,11 +71,15 @@ pub(crate) fn start(uploads: &Arc<Uploads>) {
 /// The positions of some `copies`, in calls.
 fn calls_for(copies: &[(NodeId, Label)]) -> Vec<Vec<usize>> {
     let (mut calls, mut open) = (Vec::new(), BTreeMap::<NodeId, (u64, Vec<usize>)>::new());
+    let mut all_bytes = BTreeMap::<NodeId, u64>::new();
+    copies.iter().for_each(|(node, label)| *all_bytes.entry(*node).or_default() += label.bytes);
     for (at, (node, label)) in copies.iter().enumerate() {
         let (bytes, call) = open.entry(*node).or_default();
         call.push(at);
         *bytes += label.bytes;
-        if *bytes >= CALL_BYTES || call.len() == CALL_FILES {
+        if *bytes >= (all_bytes[node] / CALLS_WANTED).clamp(CALL_BYTES.0, CALL_BYTES.1)
+            || call.len() == CALL_FILES
+        {
             calls.extend(open.remove(node).map(|it| it.1));
         }
     }
@@ -175,4 +181,15 @@ impl Uploads {
         let content = self.read_new(&anywhere).await?;
         self.complete_copies(&mut file, content).await.map(|()| file.holders)
     }
+}
+
+#[test]
+fn a_holder_of_much_gets_few_calls_and_each_copy_is_in_one_of_them() {
+    use tessera_catalog::{FileId, JobId};
+    let label =
+        Label { id: FileId { job: JobId(1), number: 0 }, bytes: 1 << 20, checksums: Default::default() };
+    let copies = Vec::from_iter((0..4096 + 20).map(|at| (NodeId(u32::from(at >= 4096)), label)));
+    let calls = calls_for(&copies);
+    assert!(calls.concat().into_iter().eq(0..copies.len()));
+    assert_eq!(Vec::from_iter(calls.iter().map(Vec::len)), [&[32; 128][..], &[8, 8, 4]].concat());
 }
