@@ -106,6 +106,11 @@ impl Part {
         Self { sealed, structures: Structures::new(folder, memory_bytes) }
     }
 
+    /// What its chunks so far take of the disk.
+    pub fn bytes(&self) -> u64 {
+        self.sealed.bytes()
+    }
+
     /// Adds a chunk. Their order does not matter.
     pub fn push(&mut self, hashed: &Hashed) -> io::Result<()> {
         let SealedPart { file, chunks, rows, .. } = &mut self.sealed;
@@ -159,6 +164,11 @@ impl SealedPart {
     /// How many it has, with their repeats.
     pub fn rows(&self) -> u64 {
         self.rows
+    }
+
+    /// What it takes of the disk.
+    pub fn bytes(&self) -> u64 {
+        self.file.bytes()
     }
 
     /// All its chunks.

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use crate::repeats::REPLACE;
 use crate::{Site, TESSERA};
@@ -70,13 +70,36 @@ fn a_helper_stages_only_a_whole_and_sound_file_and_its_loss_loses_only_that() {
 
     assert_eq!(site.stage(0, ("night", &passed_on), &rows), 202);
     assert_eq!(site.stage(0, ("night", "b"), &entries(5..9, 0)), 202);
+    site.signal(3, Signal::STOP);
+    assert_eq!(site.stage(0, ("night", &format!("c&helper={helper}")), &rows), 503);
     site.restart(3, "release-after-piece=crash");
+    wait_until("it is up again", || {
+        site.status(0)["nodes"].as_array().unwrap().iter().all(|it| it["live"] == true)
+    });
     assert_eq!(site.save_list(0, "night", "a\nb\n"), 202);
     assert_eq!(site.stage(0, ("night", &passed_on), &rows), 503);
     assert_eq!(site.stage(0, ("night", "a&helper=1000"), &rows), 503);
     site.restart(3, "");
     assert_eq!((site.stage(0, ("night", "a"), &rows), site.save_list(0, "night", "a\nb\n")), (202, 201));
     site.assert_has_entries(9);
+}
+
+#[test]
+fn no_node_helps_that_lacks_the_room_or_the_time_or_may_have_a_sender_of_its_own() {
+    let mut site = Site::start(3);
+    site.restart(0, "release-after-piece=sleep:1000");
+    let finds =
+        |late: &str| retried(|| site.get(0, &format!("/uploads/helper?{late}"))).json()["helper"].is_u64();
+    let finds_for_small_file = || finds("bytes=1000&seconds=1000&since=0&parts=1");
+    assert!(!finds_for_small_file(), "it knows nothing of files yet");
+    wait_until("a helper is found", || {
+        site.stage(0, ("night", "a"), &entries(0..11_000, 0)) == 202 && finds_for_small_file()
+    });
+    let huge = format!("bytes={0}&seconds={0}&since=0&parts=1", u64::MAX);
+    for late in [&huge, "bytes=1000&seconds=1&since=0&parts=1", "bytes=1000&seconds=1000&since=0&parts=2"] {
+        assert!(!finds(late), "{late}");
+    }
+    wait_until("a helper is found again", finds_for_small_file);
 }
 
 #[test]

@@ -33,7 +33,7 @@ const SEARCH_EVERY: Duration = Duration::from_millis(100);
 const ASKED_BY_CHANCE: usize = 3;
 /// After so long, a node that has had no file of a release in parts is taken to have no sender of its own.
 const SENDERS_BEGIN_WITHIN: Duration = Duration::from_secs(30);
-/// Comparing takes at most so many fifths as much room again as the mean node has staged.
+/// Comparing takes about so many fifths as much room again as the mean node has staged. A helper has mostly staged more than that.
 const FIFTHS_TO_COMPARE: u64 = 3;
 /// Among fewer, leading is too little work to be worth passing on.
 const NODES_TO_CHOOSE_LEADER_MIN: usize = 8;
@@ -52,6 +52,7 @@ pub(super) struct Helping {
 /// Of a file that is being staged.
 pub(super) struct Progress {
     pub rows: AtomicU64,
+    pub scratch_bytes: AtomicU64,
     pace: Pace,
     began: Instant,
 }
@@ -60,6 +61,7 @@ pub(super) struct Progress {
 struct Measure {
     rows: u64,
     bytes: u64,
+    scratch_bytes: u64,
     /// In rows a second, without the time in which it has waited for the sender.
     speed: f64,
     /// Whether that was most of the time, so that more nodes would gain nothing.
@@ -112,7 +114,8 @@ impl Progress {
         let (rows, (bytes, waited), time) =
             (self.rows.load(Relaxed), self.pace.so_far(), self.began.elapsed());
         let speed = rows as f64 / time.saturating_sub(waited).as_secs_f64().max(0.001);
-        (rows >= ROWS_MIN).then_some(Measure { rows, bytes, speed, is_sender_slow: 2 * waited > time })
+        let (scratch_bytes, is_sender_slow) = (self.scratch_bytes.load(Relaxed), 2 * waited > time);
+        (rows >= ROWS_MIN).then_some(Measure { rows, bytes, scratch_bytes, speed, is_sender_slow })
     }
 }
 
@@ -122,9 +125,9 @@ impl Claim {
         (self.rows as f64 / speed * PASSING_ON.0 + PASSING_ON.1) / self.seconds
     }
 
-    /// Whether a disk with so much room, beside the scratch that it has, could still compare the release.
-    fn fits(&self, room_bytes: u64, scratch_bytes: u64) -> bool {
-        let to_compare = scratch_bytes.saturating_add(self.scratch_bytes) / 5 * FIFTHS_TO_COMPARE;
+    /// Whether a disk with so much room, beside what it has staged, could still compare the release.
+    fn fits(&self, room_bytes: u64, staged_bytes: u64) -> bool {
+        let to_compare = staged_bytes.saturating_add(self.scratch_bytes) / 5 * FIFTHS_TO_COMPARE;
         self.scratch_bytes.saturating_add(to_compare) < room_bytes
     }
 }
@@ -164,7 +167,12 @@ fn better_leader(speeds: &BTreeMap<NodeId, f64>, own: NodeId, of_voters: Option<
 impl Uploads {
     /// Counts a file as under way, until the result is dropped.
     pub(super) fn begin_progress(&self, pace: &Pace) -> impl std::ops::Deref<Target = Arc<Progress>> {
-        let progress = Arc::new(Progress { rows: 0.into(), pace: pace.clone(), began: Instant::now() });
+        let progress = Arc::new(Progress {
+            rows: 0.into(),
+            scratch_bytes: 0.into(),
+            pace: pace.clone(),
+            began: Instant::now(),
+        });
         let mut helping = self.staged.helping.lock();
         helping.claims.pop();
         helping.under_way.push(progress.clone());
@@ -188,7 +196,7 @@ impl Uploads {
     fn judge(&self, claim: Claim) -> Verdict {
         let may_help = self.node.check_disk().is_ok() && self.staged.may_help();
         let room_bytes = may_help.then(|| self.node.files.store.room_bytes().ok()).flatten().unwrap_or(0);
-        let mut helping = self.staged.helping.lock();
+        let (staged_bytes, mut helping) = (self.staged.bytes(), self.staged.helping.lock());
         helping.claims.retain(|it| it.elapsed() < CLAIM_LASTS);
         let (files, has_had_own) = (
             helping.under_way.len(),
@@ -199,7 +207,7 @@ impl Uploads {
         if files >= self.files_at_once()
             || !has_had_own
             || claim.share_at(helping.speed().unwrap_or(claim.speed)) >= 1.0
-            || !(Claim { scratch_bytes, ..claim }).fits(room_bytes, tessera_spill::scratch_bytes())
+            || !(Claim { scratch_bytes, ..claim }).fits(room_bytes, staged_bytes)
         {
             Verdict::Refused
         } else if files + helping.claims.len() >= self.files_at_once() {
@@ -212,16 +220,14 @@ impl Uploads {
 
     /// A `late` file is taken to be like those that this node has had.
     fn claim_for(&self, late: &LateFile) -> Option<Claim> {
-        let (staged_rows, helping) = (self.staged.rows(), self.staged.helping.lock());
-        let measures = Vec::from_iter(helping.under_way.iter().filter_map(|it| it.measure()));
-        let own =
-            measures.first().copied().or(helping.last.map(|it| it.0)).filter(|it| !it.is_sender_slow)?;
-        let rows = late.bytes as f64 * own.rows as f64 / own.bytes.max(1) as f64;
-        let held_rows = (staged_rows + measures.iter().map(|it| it.rows).sum::<u64>()).max(own.rows);
+        let helping = self.staged.helping.lock();
+        let own = helping.under_way.iter().find_map(|it| it.measure()).or(helping.last.map(|it| it.0));
+        let own = own.filter(|it| !it.is_sender_slow)?;
+        let scaled = |own_count: u64| (own_count as f64 * late.bytes as f64 / own.bytes.max(1) as f64) as u64;
         let since = Duration::from_secs(late.since);
         Some(Claim {
-            rows: rows as u64,
-            scratch_bytes: (rows * tessera_spill::scratch_bytes() as f64 / held_rows as f64) as u64,
+            rows: scaled(own.rows),
+            scratch_bytes: scaled(own.scratch_bytes),
             seconds: late.seconds as f64,
             speed: own.speed,
             ended_within: (late.parts > 1 && since < SENDERS_BEGIN_WITHIN).then_some(since),

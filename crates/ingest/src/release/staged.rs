@@ -122,13 +122,13 @@ impl Staged {
         self.releases.lock().values().any(|it| it.open_files() > 0)
     }
 
-    /// How many all its files have.
-    pub(super) fn rows(&self) -> u64 {
+    /// What all its files take of the disk.
+    pub(super) fn bytes(&self) -> u64 {
         let releases = self.releases.lock();
         releases
             .values()
             .flat_map(|it| it.files.values())
-            .filter_map(|it| Some(it.rows.as_ref()?.part.rows()))
+            .filter_map(|it| Some(it.rows.as_ref()?.part.bytes()))
             .sum()
     }
 

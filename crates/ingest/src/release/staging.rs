@@ -72,7 +72,9 @@ impl Intake {
         distinct.add(rows);
         self.progress.iter().for_each(|it| it.rows.store(sent.rows, Relaxed));
         let Some(part) = part.as_mut().filter(|_| is_kept) else { return Ok(()) };
-        uploads.check_room(&self.name).and_then(|()| part.push(&hashed)).map_err(Error::unavailable)
+        uploads.check_room(&self.name).and_then(|()| part.push(&hashed)).map_err(Error::unavailable)?;
+        self.progress.iter().for_each(|it| it.scratch_bytes.store(part.bytes(), Relaxed));
+        Ok(())
     }
 }
 
@@ -99,6 +101,7 @@ impl Uploads {
         let catalog = self.node.catalog_with_batch(&name.id).await?;
         let key = self.key_of(&catalog, &name).await;
         let file = self.take_in_watched(&catalog, new, key, pieces, Some(progress.clone())).await?;
+        file.rows.iter().for_each(|it| progress.scratch_bytes.store(it.part.bytes(), Relaxed));
         progress.log(&name.id);
         drop(progress);
         let filtered = file.rows.as_ref().and_then(|it| it.sieve.as_ref()?.filtered());

@@ -211,3 +211,22 @@ impl Sharing<'_> {
         LateFile { bytes, seconds: seconds as u64, since, parts: self.parts }
     }
 }
+
+#[test]
+fn the_next_file_gets_a_helper_and_then_the_one_that_is_furthest_from_its_end() {
+    let sending = |file| Sending { file, flight: Arc::default(), read_bytes: 0, speed: Speed::default() };
+    let (bytes, waiting, sending) = (vec![1000, 900, 700, 300], [2, 3].into(), vec![sending(0), sending(1)]);
+    let mut line = Line { bytes, waiting, sending, helpers: vec![0; 4], ..Line::default() };
+    let latest = |line: &Line| line.latest(2).map(|(file, seconds)| (file, seconds.round() as u64));
+    assert_eq!(latest(&line), None);
+    line.sending.iter().zip([100, 100]).for_each(|(it, read)| it.flight.read_bytes.store(read, Relaxed));
+    line.measure(2.0);
+    // At 50 bytes a second each, the two have 2,700 to go.
+    assert_eq!(latest(&line), Some((2, 27)));
+    line.waiting.clear();
+    assert_eq!(latest(&line), Some((0, 18)));
+    line.helpers[0] = HELPERS_FOR_A_FILE_MAX;
+    assert_eq!(latest(&line), Some((1, 16)));
+    line.sending[1].flight.is_sent.store(true, Relaxed);
+    assert_eq!(latest(&line), None);
+}
