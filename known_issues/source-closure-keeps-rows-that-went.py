@@ -2,7 +2,7 @@
 """Twelve releases of one size each replace all rows, and the closure's files grow with each.
 
 Expected: they take at most what the three kept versions need.
-Cause: a partition's dictionary and graphs keep every term and change until a rebuild. See journal/merging.md. CONTROL=1 purges.
+Cause: a partition's dictionary keeps every term until a purge. See journal/smaller-stores.md. CONTROL=1 purges.
 """
 
 import os

@@ -28,6 +28,7 @@ use tessera_node::{Error, Node, now_ms};
 
 use self::calls::{attempt_ended, most_derived};
 pub use self::child::reason_for_parent;
+pub use self::merge::IsInRelease;
 use self::segment_files::{file_error, stage};
 
 /// After this long a report goes out without the statistics that only the coordinator has.
@@ -37,7 +38,7 @@ const DETAILS_TIME_MAX: Duration = Duration::from_millis(250);
 const ASKING_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Starts this node's part in runs.
-pub fn start(node: &Arc<Node>) {
+pub fn start(node: &Arc<Node>, is_in_release: IsInRelease) {
     node.network.handle(async |_: calls::Ping| ());
     coordinator::start(node);
     cleaning::start(node);
@@ -45,7 +46,7 @@ pub fn start(node: &Arc<Node>) {
     for slot in Slot::ALL {
         node.spawn("member", member::take_part(node.clone(), slot, gatherers.clone()));
     }
-    node.spawn("merge", merge::keep_merging(node.clone()));
+    node.spawn("merge", merge::keep_merging(node.clone(), is_in_release));
 }
 
 /// Waits until this node could leave without costing the live run a step: until the next checkpoint, if it is in an attempt.

@@ -73,7 +73,8 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     );
     files::start(&node, reads.clone());
     let archiver = tessera_backup::Archiver::start(&uploads, tessera_http::past_shapes);
-    tessera_run::start(&node);
+    let staging = uploads.clone();
+    tessera_run::start(&node, std::sync::Arc::new(move || staging.is_in_release()));
     node.spawn("peers", node.network.clone().serve(peers));
 
     let closing = CancellationToken::new();

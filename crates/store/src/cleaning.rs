@@ -135,18 +135,11 @@ impl Partition {
 
     /// Hands `take` the history of each quad that its graph holds.
     fn for_each_held(&self, mut take: impl FnMut(&[Quad])) {
-        let (mut reader, mut open) = (self.quads(), Vec::<Quad>::new());
-        loop {
-            let stretch = reader.stretch_before(Entry::END);
-            open.extend(stretch.iter().filter(|it| it.stamp.change() != Change::Forgotten));
-            let mut histories = open.chunk_by(|a, b| (a.triple, a.graph) == (b.triple, b.graph));
-            let unfinished = if stretch.is_empty() { 0 } else { histories.next_back().map_or(0, <[_]>::len) };
-            histories.filter(|it| it[it.len() - 1].stamp.change() == Change::Added).for_each(&mut take);
-            open.drain(..open.len() - unfinished);
-            if stretch.is_empty() {
-                return;
+        self.quads().for_each_history(|history| {
+            if history[history.len() - 1].stamp.change() == Change::Added {
+                take(history);
             }
-        }
+        });
     }
 
     /// One segment that can stand in for all of a finished closure's. It has no range indexes, which the engine makes again if the

@@ -48,7 +48,7 @@ pub use header::{Header, UpperPhase, UpperPosition, UpperProgress};
 pub use id::{Id, PARTITIONS_MAX, TERMS_MAX};
 pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};
-pub use quads::{Cause, Change, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
+pub use quads::{Cause, Change, Endings, Quad, QuadReader, QuadRun, QuadWriter, Stamp};
 pub use reader::{PredicatesByKey, Reader};
 pub use scratch::SharedScratch;
 pub use segment::Segment;

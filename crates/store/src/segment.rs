@@ -13,7 +13,8 @@ use std::{
 use tessera_disk as disk;
 
 use crate::{
-    Dictionary, Error, Order, QuadRun, Reader, SharedScratch, SortedRun, SortedRunWriter, Span, Table,
+    Dictionary, Endings, Error, Order, QuadRun, Reader, SharedScratch, SortedRun, SortedRunWriter, Span,
+    Table,
     blocks::{Blocks, OpenFile},
     contents::{Contents, Directory, FORMAT, Footer, SectionWriter},
     format_9, guarded, scratch, with_own_scratch,
@@ -70,23 +71,32 @@ impl Segment {
     /// One segment that can stand in for `segments`, which follow one another in a partition. If they
     /// are more than `memory_bytes` together, it is built in a nameless file in `scratch`.
     pub fn merge(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path) -> Self {
-        Self::merge_with_pauses(segments, memory_bytes, scratch, &|| {})
+        Self::merge_with_pauses((segments, Endings::default()), memory_bytes, scratch, &|| {})
     }
 
-    /// The same, but that `pause` is called every few milliseconds.
+    /// The same, but that `pause` is called every few milliseconds. There may be `endings` only if the segments are the oldest.
     pub fn merge_with_pauses(
-        segments: &[Arc<Self>],
+        (segments, endings): (&[Arc<Self>], Endings),
         memory_bytes: u64,
         scratch: &Path,
         pause: &dyn Fn(),
     ) -> Self {
-        SharedScratch::default().fill(|| Self::merged(segments, memory_bytes, scratch, pause))
-    }
-
-    fn merged(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path, pause: &dyn Fn()) -> Self {
         assert!(segments.iter().all(|segment| !segment.is_pending), "pending changes are not merged");
         let bytes: u64 = segments.iter().map(|segment| segment.bytes()).sum();
         let scratch = (bytes > memory_bytes).then_some(scratch);
+        let left = (!endings.final_releases.is_empty()).then(|| {
+            [Arc::new(Self { quads: endings.leave_of(segments, scratch, pause), ..Self::default() })]
+        });
+        let with_quads = left.as_ref().map_or(segments, |it| it);
+        SharedScratch::default().fill(|| Self::merged(segments, with_quads, scratch, pause))
+    }
+
+    fn merged(
+        segments: &[Arc<Self>],
+        with_quads: &[Arc<Self>],
+        scratch: Option<&Path>,
+        pause: &dyn Fn(),
+    ) -> Self {
         let retracts = segments.iter().any(|segment| segment.retracts);
         // A partition has no entry before it has a term.
         let is_oldest = segments.first().is_some_and(|first| first.dictionary.sequences().contains(&0));
@@ -100,7 +110,7 @@ impl Segment {
         Reader::new(segments.iter().map(|it| &it.ranges)).for_each(Span::ALL, |entry| ranges.push(entry));
         let ranges = ranges.finish();
         let by_subject = merged(Order::BySubject);
-        let quads = QuadRun::merged(segments, &by_subject, scratch, pause);
+        let quads = QuadRun::merged(with_quads, &by_subject, scratch, pause);
         let dictionaries: Vec<_> = segments.iter().map(|segment| &segment.dictionary).collect();
         Self {
             by_subject,

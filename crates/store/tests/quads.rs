@@ -6,8 +6,8 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tessera_rdf::Kind;
 use tessera_store::{
-    Change, Entry, Flags, Id, PARTITIONS_MAX, Partition, Quad, QuadReader, QuadRun, QuadWriter, Segment,
-    SortedRun, Span, Stamp,
+    Cause, Change, Endings, Entry, Flags, Id, PARTITIONS_MAX, Partition, Quad, QuadReader, QuadRun,
+    QuadWriter, Segment, SortedRun, Span, Stamp,
 };
 
 const CHANGES: [Change; 3] = [Change::Added, Change::Deleted, Change::Forgotten];
@@ -182,4 +182,52 @@ fn quads_that_are_packed_alike_come_out_of_a_message_once_each() {
     Quad::unpack(&message, |quads| found.extend_from_slice(quads)).unwrap();
     found.sort_unstable();
     assert!(found.into_iter().eq(expected));
+}
+
+#[test]
+fn a_merge_leaves_out_only_the_histories_that_have_ended() {
+    use Cause::{Edit, Reset, Retraction, Supply};
+    let stamp = |(sequence, cause)| Stamp::of_batch(sequence, cause, cause == Supply);
+    let forgotten = |what| Stamp::new(stamp(what).time(), Change::Forgotten);
+    let came_and_went = || vec![stamp((1, Supply)), stamp((3, Retraction))];
+    let and = |more| [came_and_went(), vec![more]].concat();
+    // (case, its stamps, those in a later segment, whether it stays); the releases 1, 3 and 4 are final
+    let cases = [
+        ("it came and went", came_and_went(), vec![], false),
+        ("it never came", vec![stamp((3, Retraction))], vec![], false),
+        ("its return was withdrawn", and(forgotten((5, Supply))), vec![], false),
+        ("it is there", vec![stamp((1, Supply))], vec![], true),
+        ("it came back", and(stamp((4, Supply))), vec![], true),
+        ("it may come back", vec![stamp((1, Supply)), stamp((5, Retraction))], vec![], true),
+        ("it is masked", and(stamp((2, Edit))), vec![], true),
+        (
+            "it came with a first release",
+            vec![Stamp::of_batch(1, Reset, true), stamp((3, Retraction))],
+            vec![],
+            false,
+        ),
+        ("its graph was dropped", vec![stamp((1, Supply)), stamp((2, Reset))], vec![], true),
+        ("its going was taken back", came_and_went(), vec![forgotten((3, Retraction))], true),
+    ];
+    let term = |sequence| Id::new(Kind::Iri, 0, sequence as u32);
+    let quads = |case: usize, stamps: &[Stamp]| {
+        let triple = Entry::new(term(0), term(case), term(0));
+        let in_each =
+            [1, 2].map(|graph| stamps.iter().map(move |&stamp| Quad { triple, graph: term(graph), stamp }));
+        BTreeSet::from_iter(in_each.into_iter().flatten())
+    };
+    let segment =
+        |all: Vec<Quad>| [Arc::new(Segment { quads: QuadRun::of_sorted(all, None), ..Segment::default() })];
+    let oldest = segment(cases.iter().enumerate().flat_map(|(at, it)| quads(at, &it.1)).collect());
+    let later = segment(cases.iter().enumerate().flat_map(|(at, it)| quads(at, &it.2)).collect());
+    let endings = Endings { final_releases: &[1, 3, 4], later: &later };
+    for memory_bytes in [0, u64::MAX] {
+        let merged =
+            Segment::merge_with_pauses((&oldest, endings), memory_bytes, &std::env::temp_dir(), &|| {});
+        let left = BTreeSet::from_iter(QuadReader::of(&[merged.into()]));
+        for (at, (case, stamps, _, stays)) in cases.iter().enumerate() {
+            let own = BTreeSet::from_iter(left.iter().copied().filter(|it| it.triple.key() == term(at)));
+            assert_eq!(own, quads(at, if *stays { stamps } else { &[] }), "{case}");
+        }
+    }
 }

@@ -4,6 +4,7 @@ mod archive;
 mod archive_faults;
 mod buckets;
 mod clones;
+mod disks;
 mod erased;
 mod fifth_release;
 mod folds;

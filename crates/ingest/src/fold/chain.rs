@@ -45,7 +45,9 @@ pub(super) async fn rewrite(
         .iter()
         .filter_map(|(_, it)| Some(it.triples().saturating_sub(it.source.difference()?.came)))
         .sum();
-    check_room(node, &catalog, &chunks, went).await?;
+    let versions = chain[0].1.version..chain[chain.len() - 1].1.version;
+    let does_chain_stay = catalog.versions_in_use().iter().any(|it| versions.contains(it));
+    check_room(node, &catalog, (&chunks, went), Spare { does_chain_stay }).await?;
     let owners =
         if has_failed { node.sound_nodes(&catalog).await } else { Vec::from_iter(catalog.usable_nodes()) };
     let pass @ Pass { count, .. } = Pass::first(went, owners.len(), node.config.memory().uploads / 4);
@@ -117,12 +119,17 @@ async fn record(uploads: &Uploads, mut fold: Fold) -> Result<(), Error> {
 }
 
 /// Fails unless most disks can take their share of what is left of the `chunks`, of which so many rows `went`. Full ones are passed over.
-async fn check_room(node: &Node, catalog: &Catalog, chunks: &[Placed], went: u64) -> Result<(), Error> {
+async fn check_room(
+    node: &Node,
+    catalog: &Catalog,
+    (chunks, went): (&[Placed], u64),
+    question: Spare,
+) -> Result<(), Error> {
     let (bytes, rows) = (chunks.iter())
         .fold((0, 0), |(bytes, rows), (_, chunk)| (bytes + catalog.chunk_bytes(chunk), rows + chunk.triples));
     let left_bytes = (bytes as f64 * rows.saturating_sub(2 * went) as f64 / rows.max(1) as f64) as u64;
     let (nodes, copies) = (catalog.usable_nodes(), catalog.settings.copies().batch as u64);
-    let ask = |to: &NodeId| call(node, *to, &Spare);
+    let ask = |to: &NodeId| call(node, *to, &question);
     let mut spare =
         Vec::from_iter(join_all(Vec::from_iter(nodes.iter().map(ask))).await.into_iter().flatten());
     spare.sort_unstable();

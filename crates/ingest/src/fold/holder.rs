@@ -52,7 +52,10 @@ pub(super) struct Sift {
 
 /// Is answered with the bytes that the node can store and still take the next night.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Spare;
+pub(super) struct Spare {
+    /// Whether a version needs the old chunks, which otherwise go as soon as the new ones are recorded.
+    pub does_chain_stay: bool,
+}
 
 impl Call for Spare {
     const NAME: &'static str = "fold.spare";
@@ -144,9 +147,14 @@ impl Holder {
         in_background(move || Chunk::decode(&bytes)).await?.map(Arc::new).map_err(Error::internal)
     }
 
-    async fn spare(self: Arc<Self>, _: Spare) -> Result<u64, Error> {
-        let catalog = self.uploads.node.consensus.local();
-        Ok(self.uploads.node.files.on_disk(move |store| store.spare_bytes(&catalog)).await?)
+    async fn spare(self: Arc<Self>, Spare { does_chain_stay }: Spare) -> Result<u64, Error> {
+        let (node, meets_a_night) = (&self.uploads.node, does_chain_stay || self.uploads.staged.has_rows());
+        let catalog = node.consensus.local();
+        let spare = node.files.on_disk(move |store| match meets_a_night {
+            true => store.spare_bytes(&catalog),
+            false => store.spare_bytes_between_nights(&catalog),
+        });
+        Ok(spare.await?)
     }
 
     async fn scatter(
@@ -225,6 +233,10 @@ impl Holder {
         let left = left.finish();
         if left.is_empty() {
             return Ok(None);
+        }
+        if self.uploads.staged.has_rows() && self.clone().spare(Spare { does_chain_stay: false }).await? == 0
+        {
+            return Err(Error::unavailable("a release needs the room of the new chunks"));
         }
         let written = write(&self.uploads, FileId { job, number }, left).await?;
         failpoint("fold-after-chunk");

@@ -18,6 +18,8 @@ use crate::Uploads;
 const ABANDONED_AFTER: (Duration, Duration) = (Duration::from_secs(1800), Duration::from_secs(60));
 /// A node that has left a release takes part again after this time. If it lacked room, it does once it has a quarter more.
 pub(super) const REFUSAL_LASTS: Duration = Duration::from_secs(600);
+/// The slowest sender of a release seldom ends later than this after another.
+const SENDERS_APART: Duration = Duration::from_secs(300);
 /// What a comparison takes of a node's memory for each row of its share, and at least.
 const MEMORY_BYTES_PER_ROW: u64 = 64;
 const MEMORY_BYTES_MIN: u64 = 2 << 20;
@@ -28,7 +30,11 @@ const LOOK_FOR_CORE_EVERY: Duration = Duration::from_millis(50);
 
 /// The places of the files that a node works on first.
 pub(super) fn places_for_files(node: &Node) -> Arc<Semaphore> {
-    Semaphore::new(node.config.workers.clamp(FILES_AT_ONCE.0, FILES_AT_ONCE.1)).into()
+    Semaphore::new(files_at_once(node)).into()
+}
+
+fn files_at_once(node: &Node) -> usize {
+    node.config.workers.clamp(FILES_AT_ONCE.0, FILES_AT_ONCE.1)
 }
 
 /// Why a node takes no part in a release.
@@ -65,6 +71,13 @@ fn no_room() -> io::Error {
 }
 
 impl Uploads {
+    /// Whether this node is staging or comparing a release, or has staged files whose other senders may be about to end.
+    pub fn is_in_release(&self) -> bool {
+        self.staged.places.available_permits() < files_at_once(&self.node)
+            || !self.staged.shares.lock().is_empty()
+            || self.staged.has_any(|_, it| it.used.elapsed() < SENDERS_APART)
+    }
+
     /// Waits until this node can compare so many `rows` beside the comparisons under way.
     pub(super) async fn memory_to_compare(&self, rows: u64) -> OwnedSemaphorePermit {
         let bytes = (MEMORY_BYTES_PER_ROW * rows).max(MEMORY_BYTES_MIN).min(memory_bytes(&self.node) as u64);

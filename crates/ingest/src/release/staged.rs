@@ -118,7 +118,7 @@ impl Staged {
         }
     }
 
-    pub(super) fn has_rows(&self) -> bool {
+    pub(crate) fn has_rows(&self) -> bool {
         self.releases.lock().values().any(|it| it.open_files() > 0)
     }
 

@@ -102,10 +102,8 @@ impl FileStore {
     fn outlook(&self, catalog: &Catalog) -> Result<ShortOfRoom, FileError> {
         let room_bytes = self.room_bytes()? + tessera_spill::scratch_bytes();
         let mut headroom = Headroom::new(catalog, &fs4::statvfs(&self.root)?, room_bytes);
-        let rows = catalog.inputs.largest_release().min(catalog.latest().triples);
-        let scratch = SCRATCH_BYTES_PER_ROW * rows / catalog.usable_nodes().len().max(1) as u64;
         let for_a_purge = headroom.bytes_for_a_purge();
-        let mut needed_bytes = scratch + for_a_purge.min(headroom.disk_bytes / 10);
+        let mut needed_bytes = scratch_of_a_night(catalog) + for_a_purge.min(headroom.disk_bytes / 10);
         if needed_bytes < for_a_purge && room_bytes < 2 * for_a_purge {
             let mut known = self.superseded.lock();
             known.take_if(|(at, _)| at.elapsed() > ESTIMATE_LASTS);
@@ -125,6 +123,12 @@ impl FileStore {
     pub fn spare_bytes(&self, catalog: &Catalog) -> Result<u64, FileError> {
         let ShortOfRoom { room_bytes, needed_bytes } = self.outlook(catalog)?;
         Ok((room_bytes + self.unused_bytes(catalog)).saturating_sub(needed_bytes))
+    }
+
+    /// The same for work that gives its room back before the next night, and so may have that of the scratch files.
+    pub fn spare_bytes_between_nights(&self, catalog: &Catalog) -> Result<u64, FileError> {
+        let needed_bytes = self.outlook(catalog)?.needed_bytes.saturating_sub(scratch_of_a_night(catalog));
+        Ok((self.room_bytes()? + self.unused_bytes(catalog)).saturating_sub(needed_bytes))
     }
 
     /// Whether a file that this node has made is part of a client's batch.
@@ -173,6 +177,12 @@ impl FileStore {
         let unused = self.list().into_iter().flatten().filter(is_unused);
         unused.filter_map(|id| self.path(FILES, id).metadata().ok()).map(|it| it.len()).sum()
     }
+}
+
+/// What the largest source takes of a disk while it is compared.
+fn scratch_of_a_night(catalog: &Catalog) -> u64 {
+    let rows = catalog.inputs.largest_release().min(catalog.latest().triples);
+    SCRATCH_BYTES_PER_ROW * rows / catalog.usable_nodes().len().max(1) as u64
 }
 
 /// The part of a disk that a node has or can have. What other programs have filled does not count, or a tenth of a shared disk could

@@ -129,9 +129,20 @@ impl Files {
 
     /// Makes local or staged files durable on `node`. Small ones share a call, and so a wait for its disk.
     pub async fn copy(&self, node: &Addressee, labels: Vec<Label>) -> Result<(), FileError> {
+        self.copy_with_pauses(node, labels, || std::future::ready(())).await
+    }
+
+    /// The same, but each call first waits for a `pause`. The receiver gives up a file that stands still for two minutes.
+    pub async fn copy_with_pauses<Pause: Future<Output = ()>>(
+        &self,
+        node: &Addressee,
+        labels: Vec<Label>,
+        pause: impl Fn() -> Pause,
+    ) -> Result<(), FileError> {
         let transfer = fastrand::u64(..);
         let mut left: Vec<_> = labels.iter().map(|&label| (label, 0)).collect();
         while !left.is_empty() {
+            pause().await;
             let left_bytes = left.iter().map(|(label, offset)| label.bytes - offset).sum();
             let (bytes_max, _room) = room_for_part(&self.sending, left_bytes, SMALL_WRITE_BYTES);
             let parts;

@@ -21,6 +21,9 @@ const URGENT_BYTES_MAX: u64 = 256 << 20;
 /// No merge takes more than one in so many of the bytes that are free. The merges of the node's partners send it their copies too.
 const ROOM_OVER_MERGE: u64 = 4;
 
+/// A large merge waits for the parts of the last ones to be collected, unless the disk has this many times as much room.
+const ROOM_OVER_UNCOLLECTED: u64 = 8;
+
 /// Merges spare the disk more than the stacks unless it has this many times as much room as old versions take.
 const ROOM_OVER_OLD_VERSIONS: u64 = 4;
 
@@ -35,12 +38,74 @@ const LOW_SEGMENTS_MAX: usize = 14;
 const LEFT_BEHIND_PART: u64 = 128;
 const LEFT_BEHIND_BYTES_MIN: u64 = 16 << 10;
 
+/// The oldest segment has nothing to gain from later ones that are smaller than such a part of it.
+const SETTLED_PART: u64 = 32;
+
 /// Some consecutive segments of a partition.
 pub struct Merge {
     pub replaced: Vec<FileId>,
+    /// If they are the oldest: all the others.
+    pub later: Option<Vec<FileId>>,
     pub backups: Vec<NodeId>,
     /// Whether it goes ahead during a run.
     pub is_urgent: bool,
+}
+
+/// A partition that this node works on.
+struct Stack<'a> {
+    segments: &'a [FileId],
+    homes: Vec<NodeId>,
+    /// For each older version, how many of the oldest segments it has too.
+    ends: Vec<usize>,
+}
+
+fn stacks<'a>(catalog: &Catalog, latest: &'a ClosureFiles, me: NodeId) -> Vec<Stack<'a>> {
+    let closures = catalog.runs.main().closures.values().rev().skip(1);
+    let older =
+        closures.chain(catalog.drafts.previews().keys().filter_map(|number| catalog.kept_closure(*number)));
+    let older = Vec::from_iter(older.filter(|closure| closure.layout == latest.layout));
+    let partitions = latest.partitions.iter().zip(catalog.homes_at_hand(latest)).enumerate();
+    Vec::from_iter(partitions.filter(|(_, (_, homes))| homes[0] == me).map(
+        |(partition, (segments, homes))| {
+            let shared = |other: &[FileId]| other.iter().zip(segments).take_while(|(a, b)| a == b).count();
+            let ends = Vec::from_iter(older.iter().map(|closure| shared(&closure.partitions[partition])));
+            Stack { segments, homes: homes.to_vec(), ends }
+        },
+    ))
+}
+
+fn sizes_of(catalog: &Catalog, ids: &[FileId]) -> Vec<u64> {
+    Vec::from_iter(ids.iter().map(|id| catalog.files.recorded()[id].bytes))
+}
+
+impl Stack<'_> {
+    /// That of the segments in a `range`, if it can be made now.
+    fn merge(&self, catalog: &Catalog, range: Range<usize>) -> Option<Merge> {
+        let Self { segments, homes, .. } = self;
+        let later = (range.start == 0).then(|| segments[range.end..].to_vec());
+        let (replaced, is_urgent) = (segments[range].to_vec(), segments.len() >= URGENT_SEGMENTS);
+        let is_here = replaced.iter().all(|id| catalog.files.recorded()[id].holders.contains(&homes[0]));
+        let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len()
+            && catalog.keeps_partition(homes.iter().copied())
+            && catalog.check_zones().is_ok();
+        let is_due = (catalog.runs.main().run.is_none() || is_urgent) && is_here && has_homes;
+        is_due.then(|| Merge { replaced, later, backups: homes[1..].to_vec(), is_urgent })
+    }
+}
+
+/// For each stack, the merge of its oldest segment with the *settled* ones, which all versions have that have the oldest.
+/// That leaves nothing behind. Whether it frees much, the catalog cannot tell.
+pub fn settled_merges(catalog: &Catalog, me: NodeId, room_bytes: u64) -> Vec<Merge> {
+    let stacks = catalog.latest_closures().flat_map(|latest| stacks(catalog, latest, me));
+    let merges = stacks.filter_map(|stack| {
+        let end = stack.ends.iter().copied().filter(|end| *end > 0).min().unwrap_or(stack.segments.len());
+        let sizes = sizes_of(catalog, &stack.segments[..end]);
+        let (oldest, all) = (*sizes.first()?, sizes.iter().sum::<u64>());
+        let is_due =
+            all - oldest > oldest / SETTLED_PART && all <= MERGE_BYTES_MAX.min(room_bytes / ROOM_OVER_MERGE);
+        stack.merge(catalog, 0..end).filter(|merge| is_due && !merge.is_urgent)
+    });
+    merges.collect()
 }
 
 /// The merges that shorten this node's stacks the most, as far as there is disk for them beside the
@@ -61,39 +126,34 @@ fn merges_in(
 ) -> Vec<Merge> {
     let bytes_max = if catalog.runs.main().run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
     let bytes_max = bytes_max.min(room_bytes / ROOM_OVER_MERGE);
-    let closures = catalog.runs.main().closures.values().rev().skip(1);
-    let older =
-        closures.chain(catalog.drafts.previews().keys().filter_map(|number| catalog.kept_closure(*number)));
-    let older = Vec::from_iter(older.filter(|closure| closure.layout == latest.layout));
     // Kept changes go early once old versions take more than is free, and no merge should bring that about.
     let is_short = LazyCell::new(|| catalog.old_version_bytes(me) > room_bytes / ROOM_OVER_OLD_VERSIONS);
-    let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files.recorded()[id].bytes));
-    let bytes = |ids: &[FileId]| sizes(ids).iter().sum::<u64>();
-    let homes = catalog.homes_at_hand(latest);
-    let partitions = latest.partitions.iter().zip(&homes).enumerate();
-    let own = partitions.filter(|(_, (_, homes))| homes[0] == me);
-
-    let mut merges = Vec::from_iter(own.clone().filter_map(|(partition, (segments, homes))| {
-        let shared = |other: &[FileId]| other.iter().zip(segments).take_while(|(a, b)| a == b).count();
-        let ends = Vec::from_iter(older.iter().map(|closure| shared(&closure.partitions[partition])));
-        let range = next_merge(&sizes(segments), ends, bytes_max, || *is_short)?;
-        let (replaced, is_urgent) = (segments[range].to_vec(), segments.len() >= URGENT_SEGMENTS);
-        let is_here = replaced.iter().all(|id| catalog.files.recorded()[id].holders.contains(&me));
-        let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len()
-            && catalog.keeps_partition(homes.iter().copied())
-            && catalog.check_zones().is_ok();
-        let is_due = (catalog.runs.main().run.is_none() || is_urgent) && is_here && has_homes;
-        is_due.then(|| Merge { replaced, backups: homes[1..].to_vec(), is_urgent })
+    let bytes = |ids: &[FileId]| sizes_of(catalog, ids).iter().sum::<u64>();
+    let stacks = stacks(catalog, latest, me);
+    let mut merges = Vec::from_iter(stacks.iter().filter_map(|stack| {
+        let range =
+            next_merge(&sizes_of(catalog, stack.segments), stack.ends.clone(), bytes_max, || *is_short)?;
+        stack.merge(catalog, range)
     }));
     merges.sort_by_key(|merge| Reverse(merge.replaced.len()));
     let spare =
-        spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum()).min(room_bytes / ROOM_OVER_MERGE);
+        spare_bytes(stacks.iter().map(|stack| bytes(stack.segments)).sum()).min(room_bytes / ROOM_OVER_MERGE);
     // A rebuild may leave every stack tall, but between runs a large merge has the time to wait for room.
     let may_wait = |merge: &Merge| catalog.runs.main().run.is_none() && bytes(&merge.replaced) > spare;
     let is_urgent = merges.first().is_some_and(|merge| merge.is_urgent && !may_wait(merge));
     let sizes = merges.iter().map(|merge| bytes(&merge.replaced));
-    merges.truncate(affordable(sizes, spare, uncollected_bytes, is_urgent));
+    merges.truncate(affordable(
+        sizes,
+        spare,
+        uncollected_bytes,
+        is_urgent || is_roomy(uncollected_bytes, room_bytes),
+    ));
     merges
+}
+
+/// Whether a merge may begin whatever its size. To wait would only leave the merges of a first run to the next night.
+pub fn is_roomy(uncollected_bytes: u64, room_bytes: u64) -> bool {
+    uncollected_bytes <= room_bytes / ROOM_OVER_UNCOLLECTED
 }
 
 /// Whether a merge that has begun may go on. It would take a core from one of a run's workers, and all wait for the slowest.
@@ -310,7 +370,7 @@ fn a_merge_leaves_most_of_the_free_disk() {
             .insert(id, File { content, bytes: 1 << 20, checksums: Default::default(), holders: vec![me] });
     }
     // (MiB that earlier merges have replaced, MiB that are free, the parts of the next merge)
-    for (uncollected, room, parts) in [(0, 1_000, 40), (0, 9, 2), (0, 5, 0), (40, 1_000, 0)] {
+    for (uncollected, room, parts) in [(0, 1_000, 40), (0, 9, 2), (0, 5, 0), (40, 300, 0), (40, 1_000, 40)] {
         let merges = merges_in(&catalog, &closure, me, uncollected << 20, room << 20);
         assert_eq!(merges.iter().map(|merge| merge.replaced.len()).sum::<usize>(), parts);
     }

@@ -6,6 +6,7 @@
 //! that are being loaded.
 
 mod block;
+mod ended;
 mod format_9;
 mod reader;
 mod writer;
@@ -13,7 +14,7 @@ mod writer;
 use std::{io, path::Path};
 
 use self::block::{BLOCK_QUADS, QuadPacker, QuadUnpacker};
-pub use self::{reader::QuadReader, writer::QuadWriter};
+pub use self::{ended::Endings, reader::QuadReader, writer::QuadWriter};
 use crate::{
     Entry, Error, Id, SortedRun, Table, Tuples,
     blocks::Blocks,

@@ -106,6 +106,11 @@ impl SortedRun {
         self.entries
     }
 
+    /// How many of them override a live entry of an older run.
+    pub fn amendments(&self) -> u64 {
+        self.amendments
+    }
+
     /// Whether there is no entry.
     pub fn is_empty(&self) -> bool {
         self.entries == 0

@@ -157,7 +157,8 @@ impl History {
         }
     }
 
-    /// Writes what turns `old` into `new`. That includes the last of `new`, unless nothing has changed.
+    /// Writes what turns `old` into `new`. That includes the last of `new`, unless nothing has changed. If a stamp goes, it is all of them,
+    /// since a merge may be leaving out the old ones as [ended](tessera_store::Endings).
     #[inline]
     pub fn write_difference(&mut self, triple: Entry, graph: Id, quads: &mut QuadWriter) {
         let Self { old, new, changes: difference } = self;
@@ -168,10 +169,30 @@ impl History {
             return;
         }
         difference.clear();
-        difference.extend(new.iter().filter(|it| Some(*it) == new.last() || old.binary_search(it).is_err()));
         let gone = old.iter().filter(|it| new.binary_search_by_key(&it.time(), |new| new.time()).is_err());
         difference.extend(gone.map(|it| Stamp::new(it.time(), Change::Forgotten)));
+        let is_whole = !difference.is_empty();
+        difference.extend(
+            new.iter().filter(|it| is_whole || Some(*it) == new.last() || old.binary_search(it).is_err()),
+        );
         difference.sort_unstable();
         difference.iter().for_each(|&stamp| quads.push(Quad { triple, graph, stamp }));
     }
+}
+
+#[test]
+fn a_history_that_loses_a_stamp_is_written_whole() {
+    let supply = |sequence| Stamp::of_batch(sequence, Cause::Supply, true);
+    let (retraction, mask) =
+        (Stamp::of_batch(2, Cause::Retraction, false), Stamp::of_batch(4, Cause::Edit, false));
+    let (old, new) = (vec![supply(1), retraction, supply(3), mask], vec![supply(1), mask]);
+    let mut quads = QuadWriter::new(None);
+    History { old, new: new.clone(), changes: Vec::new() }.write_difference(
+        Entry::default(),
+        Id::MIN,
+        &mut quads,
+    );
+    let quads = quads.finish();
+    let mut reader = tessera_store::QuadReader::new([&quads]);
+    assert_eq!(Vec::from_iter(reader.history(tessera_store::Span::ALL).map(|it| it.stamp)), new);
 }
