@@ -54,6 +54,9 @@ We wrote eleven such recursions of 400 steps, and ran them under `owl-rl` on thr
 | Follow a chain's output, but leave it to the next round to derive | A triple would be older than its premise. A deletion could then spare that premise for the sake of its own consequence. Seen on paper. |
 | **Send each direct find as an amendment** | Chosen. It gets its flag in whatever order the copies arrive, as equality's rewriting does. |
 
+The trap is still known only on paper. With the amendment taken out, `no_chain_loses_its_start` passed its 40 histories, and its long form had found nothing when it was stopped after 110 s on a busy machine.
+So those tests show that running through chains is exact, but not that the amendment is needed.
+
 **Tables on demand.** They had been guessed from the round's plans, and only for predicates that were constants there. Two restrictions on different properties make the predicate a column, so no real ontology got its tables.
 Now a worker notes the look-ups that it had to drop, and the next try fetches those predicates. The notes travel in the exchange that a try had anyway. A predicate that still grows, such as `rdf:type`, is fetched only after three tries in vain.
 

@@ -12,7 +12,7 @@ The other way is to find the partner first and compare afterwards. That is linea
 
 **Cost.** Two more exchanges, in a step where a term has over 24 keys, under a rule that may equate and has several comparisons. No other join sends anything more.
 
-**Tests.** Two cases that `engine/tests/compared_cliques.rs` had skipped now run. `a_rule_that_drops_the_keys_which_nobody_shares_misses_nothing` holds random rules against the reference.
+**Tests.** Two cases that `engine/tests/compared_cliques.rs` had skipped now run. `a_rule_that_drops_the_keys_which_nobody_shares_misses_nothing` holds random rules against the reference, and fails if shared keys are dropped too.
 
 ## We looked for one rule, and found none
 Three scripts showed a square. They have three causes.
