@@ -58,5 +58,5 @@ pub use self::recognising::{Checks, Forms};
 pub use self::scopes::{parts, scopes};
 pub use self::search::{Labels, Search, Watch};
 pub use self::share::{Message, Plan, Post, Share, Wanted};
-pub use self::sums::{Since, Sums};
+pub use self::sums::{Mark, Since, Sums};
 pub use self::tally::Tally;

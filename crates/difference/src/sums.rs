@@ -1,7 +1,7 @@
 //! What reading some whole parts of a head yields. It depends on nothing but those chunks, their ages and the key, so it may be kept from
 //! night to night. It has no text.
 //!
-//! Later releases delete some of its structures, and their chunks join its parts. Those are not added to it. Each night they are shaped like
+//! Later releases delete some of its structures, and their chunks join its parts. Those are not added to it. They are shaped like
 //! additions, and count only if every structure among them has the shape and the *name* of exactly one that it has. Otherwise all is read anew.
 
 use std::io;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tessera_rdf::{Action, PackedChunk};
+use tessera_spill::{Extent, Scratch};
 
 use crate::bits::Bits;
 use crate::part::KeptShape;
@@ -30,6 +31,27 @@ pub struct Sums {
     ages: Option<Vec<Age>>,
     /// The roots of the structures with the labels that were last asked for, and a hash of those labels.
     held: Mutex<Option<(u128, Vec<u32>)>>,
+    deleted: Mutex<Option<Deleted>>,
+}
+
+/// Tells a chunk from any other, wherever it lies: its checksum and its number of rows.
+pub type Mark = (u64, u64);
+
+/// What some later chunks have deleted.
+struct Deleted {
+    by: Vec<Mark>,
+    rows: u64,
+    file: Scratch,
+    gone: Extent,
+}
+
+impl Deleted {
+    /// If its chunks are the first of the `later` ones: how many they are, and what they have done.
+    fn before(&self, later: &[Mark]) -> Option<(usize, Since)> {
+        let mut since = Since { rows: self.rows, ..Since::default() };
+        (later.starts_with(&self.by) && self.file.read_onto(self.gone, &mut since.gone.0).is_ok())
+            .then_some((self.by.len(), since))
+    }
 }
 
 /// What has become of the structures of some [`Sums`] since they were made.
@@ -50,6 +72,7 @@ impl Sums {
             is_of_release: true,
             ages: None,
             held: None.into(),
+            deleted: None.into(),
         })
     }
 
@@ -126,23 +149,33 @@ impl Share {
             ages.push(age);
         }
         let part = part.seal_with(&self.hasher, |_, number| Opened::new(again(number)?))?;
-        Ok(Sums { part: part.into(), is_of_release: false, ages: deletes.then_some(ages), held: None.into() })
+        Ok(Sums {
+            part: part.into(),
+            is_of_release: false,
+            ages: deletes.then_some(ages),
+            held: None.into(),
+            deleted: None.into(),
+        })
     }
 
-    /// Reads the `later` chunks of the parts of some `sums`, as [`Share::sum`] does. `None` unless all they do is to delete whole structures of those.
+    /// For the `later` chunks of the parts of some `sums`, each known by a mark, and `read` by its number. `None` unless all they do is to delete
+    /// whole structures of those. The ones that it has seen the last time are not shaped again.
     pub fn since(
         &self,
         sums: &Sums,
-        later: impl Iterator<Item = io::Result<PackedChunk>>,
-        again: impl Fn(usize) -> io::Result<PackedChunk>,
+        later: &[Mark],
+        read: impl Fn(usize) -> io::Result<PackedChunk>,
     ) -> io::Result<Option<Since>> {
+        let (seen, mut since) =
+            sums.deleted.lock().as_ref().and_then(|it| it.before(later)).unwrap_or_default();
+        (0..seen).try_for_each(|number| read(number).map(drop))?;
         let as_additions = |mut chunk: PackedChunk| {
             chunk.operations.iter_mut().for_each(|it| it.action = Action::Add);
             chunk
         };
         let mut part = Part::new(&self.folder, self.memory_bytes);
-        for chunk in later {
-            let chunk = chunk?;
+        for number in seen..later.len() {
+            let chunk = read(number)?;
             let deletes =
                 !chunk.operations.is_empty() && chunk.operations.iter().all(|it| it.action == Action::Delete);
             let age = Age { batch: 1, is_exact: true };
@@ -150,9 +183,9 @@ impl Share {
                 return Ok(None);
             }
         }
-        let part = part.seal_with(&self.hasher, |_, number| Opened::new(as_additions(again(number)?)))?;
-        let (mut found, mut since) =
-            (HashMap::<KeptShape, u32>::new(), Since { rows: part.rows(), ..Since::default() });
+        let part =
+            part.seal_with(&self.hasher, |_, number| Opened::new(as_additions(read(seen + number)?)))?;
+        let mut found = HashMap::<KeptShape, u32>::new();
         for number in 0..part.shapes.len() {
             for (shape, ..) in part.shapes(number)?.iter() {
                 if found.insert(shape, 0).is_some() || found.len() * GONE_BYTES > self.memory_bytes {
@@ -168,7 +201,16 @@ impl Share {
                 }
             }
         }
-        Ok(found.values().all(|it| *it == 1).then_some(since))
+        if found.values().any(|it| *it != 1) {
+            return Ok(None);
+        }
+        since.rows += part.rows();
+        if seen < later.len() {
+            let mut file = Scratch::new(&self.folder);
+            let gone = file.append(&since.gone.0)?;
+            *sums.deleted.lock() = Some(Deleted { by: later.to_vec(), rows: since.rows, file, gone });
+        }
+        Ok(Some(since))
     }
 }
 

@@ -163,8 +163,9 @@ fn compare(
         };
         let usable = kept.iter().rfind(is_for).map(|(own, sums)| {
             let later = &chunks[own.len()..];
-            let since =
-                share.since(sums, later.iter().map(|it| Ok(it.0.clone())), |at| Ok(later[at].0.clone()))?;
+            let mark = |at: &usize| (xxhash_rust::xxh3::xxh3_64(&texts[*at]), 0);
+            let marks = Vec::from_iter(part[own.len()..].iter().map(mark));
+            let since = share.since(sums, &marks, |at| Ok(later[at].0.clone()))?;
             USES.with_borrow_mut(|it| it[usize::from(!later.is_empty()) + usize::from(since.is_none())] += 1);
             io::Result::Ok(since.map(|since| (own.len(), sums.clone(), since)))
         });

@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Chunk, FileId};
-use tessera_difference::{Age, Sums};
+use tessera_difference::{Age, Mark, Sums};
 use tessera_node::now_ms;
 
 use super::Name;
@@ -22,14 +22,11 @@ use crate::Uploads;
 
 const KEY_DAYS: i16 = 30;
 const DAY_MS: u64 = 86_400_000;
-/// Each is an open file. Beyond these the smallest go.
-const KEPT_MAX: usize = 512;
+/// Each has an open file or two. Beyond these the smallest go.
+const KEPT_MAX: usize = 256;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// They go while the disk has less room than so many quarters of what they take: between two releases, and during one.
 const ROOM_QUARTERS: (u64, u64) = (8, 1);
-
-/// Tells a chunk from any other, wherever it lies: its checksum and its number of rows.
-pub(super) type Mark = (u64, u64);
 
 pub(super) fn mark_of(catalog: &Catalog, chunk: &Chunk) -> Option<Mark> {
     Some((chunk.checksum(catalog.files.recorded().get(&chunk.file)?.checksums), chunk.triples))

@@ -30,7 +30,9 @@ impl Follower {
     ) -> Result<(Vec<Waiting>, bool), Error> {
         *self.watch.lock() = watch;
         self.transfers.share.divide(shares);
-        let files = std::mem::take(&mut *self.files.lock());
+        let mut files = std::mem::take(&mut *self.files.lock());
+        // The last to be staged are still in the page cache.
+        files.reverse();
         let own = self.on_threads(files, |this, files| {
             for (part, _) in files {
                 let read = this.transfers.share.read_new(part, &this.post())?;
@@ -83,11 +85,14 @@ impl Follower {
         let Some(sums) = transfers.uploads.staged.kept.take_up(id, &transfers.origin) else {
             return Ok(None);
         };
-        let (own, later) = chunks.split_at(count);
-        let again = |number: usize| transfers.read_one(later[number]);
-        let packed =
-            transfers.read(later.to_vec()).map(|it| PackedChunk::decode(&it?.1).map_err(io::Error::other));
-        let Some(since) = transfers.share.since(&sums, packed, again)? else { return Ok(None) };
+        let ((own, later), catalog) = (chunks.split_at(count), transfers.uploads.node.consensus.local());
+        let Some(marks) = later.iter().map(|it| mark_of(&catalog, &it.0)).collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        let Some(since) = transfers.share.since(&sums, &marks, |number| transfers.read_one(later[number]))?
+        else {
+            return Ok(None);
+        };
         transfers.effort.lock().kept += super::dealing::rows_of(own);
         Ok(Some((sums, since, HeadChunks::unread(transfers, own.to_vec()))))
     }
