@@ -28,6 +28,7 @@ Nothing new is stored. A purge still remembers what the filter will leave, for a
 
 - **A structure may have been corrected between two erasures.** Its remembered form then lacks the first person, and has the second. The filter has no dates, so each choice of the people in it is tried, up to four of them, and beyond that each one alone.
 - **An erased label is now a record to a write.** A test that a curator had moved to somebody who was then erased would otherwise have been nobody's, once its link to the source's patient was masked.
+  At first that held for every structure that got its labels back. A night before the purge then cut the head's structure, the purge remembered the rest, and the record returned. A wider random test found that in 1 of 46 seeds. Now only a structure that has been judged loses such rows.
 - A masked row that leads to a blank node counts before the purge too. It had counted only if its predicate was a step.
 
 It costs a source that has corrected structures one more pass over the files that have an erased person's blank nodes, and three more if such a structure is partly somebody else's. Other sources pay nothing.
@@ -62,6 +63,8 @@ So `erase` tries those nodes in the places that outlive the purge. It keeps the 
 ## The search for what the filter has
 A repeated `erase` has the holders hash the terms of all chunks, and did so for each request about the latest version or a draft. Chunks never change, so the node now keeps what each has answered, for its last four searches.
 The terms are hashed eight at a time, and a waypoint's name is no longer formatted.
+
+A chunk that loses rows is also no longer built anew term by term, which was a sixth of the profile of a dump with an erased person. That gain has not been measured.
 
 ## The test
 `cli/tests/runs/erase_curated.rs` draws laboratories with blank tests, wells on shared plates and blank results, and mixes corrections, moves, nights, purges and erasures. With 21f3c8a3 it finds both the lost test and the undone correction.

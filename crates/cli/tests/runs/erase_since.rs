@@ -142,3 +142,24 @@ fn a_correction_that_has_outlived_its_record_in_a_tag_is_listed_until_it_is_eras
     assert_ends(&cluster, &["--grace", "0s", "--unclear", "keep", "<x:ben>", &label], 0, "no version has");
     assert_eq!(tagged().lines().count(), 1);
 }
+
+#[test]
+fn a_record_that_was_moved_to_the_person_stays_out_after_a_night_before_the_purge() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["admin", "owns", "<x:has>"]);
+    let night = |night: u32| {
+        release(
+            &cluster,
+            &format!("{night}?graph=x:lab"),
+            &format!(":ann :has [ :says 'canary' ] . :ben :age 1 . :night :is {night} ."),
+        );
+        cluster.tessera(&["run"]);
+    };
+    night(1);
+    cluster.tessera(&["update", "WITH <x:lab> DELETE { <x:ann> <x:has> ?r } INSERT { <x:ben> <x:has> ?r } WHERE { <x:ann> <x:has> ?r }"]);
+    assert_ends(&cluster, &["--no-purge", "<x:ben>"], 0, "deleted");
+    night(2);
+    cluster.tessera(&["admin", "purge"]);
+    night(3);
+    assert!(!has(&cluster, "canary"));
+}

@@ -22,6 +22,8 @@ pub(crate) struct View {
     pub protection: Arc<Protection>,
     /// The inverse functional properties of the latest version. They add to those that erasures have met.
     pub identifying: Arc<BTreeSet<Vec<u8>>>,
+    /// Whether an erased label is a record.
+    pub has_labels: bool,
 }
 
 impl PartialEq for View {
@@ -33,7 +35,13 @@ impl PartialEq for View {
 
 impl View {
     pub fn of(filter: Arc<Filter>, catalog: &Catalog, draft: Option<String>) -> Self {
-        Self { filter, draft, protection: catalog.settings.protection().clone(), identifying: Arc::default() }
+        Self {
+            filter,
+            draft,
+            protection: catalog.settings.protection().clone(),
+            identifying: Arc::default(),
+            has_labels: true,
+        }
     }
 
     /// See [`Filter::drift`].
@@ -80,7 +88,7 @@ pub(crate) struct InScopes<'a> {
     filter: &'a Filter,
     /// For each scope.
     holds: Vec<bool>,
-    /// That of a write, to which an erased label is a record.
+    /// That of a write.
     view: Option<&'a View>,
 }
 
@@ -107,8 +115,9 @@ impl InScopes<'_> {
 
     /// Those of a `term` that have all of some `marks`, given its `first` hash in an index.
     fn find(&self, (number, index): (u128, &Index), first: u64, term: &[u8], marks: Marks) -> Vec<Entry> {
-        let counting =
-            Marks::BLOCKED | Marks::RECORD | if self.view.is_some() { Marks::LABEL } else { Marks::empty() };
+        let counting = Marks::BLOCKED
+            | Marks::RECORD
+            | if self.view.is_some_and(|it| it.has_labels) { Marks::LABEL } else { Marks::empty() };
         let entries = index.find(first, term).iter().filter_map(|entry| {
             let (owner, scope) = index.head(entry);
             let counts = entry.marks.contains(marks) && entry.marks.intersects(counting);

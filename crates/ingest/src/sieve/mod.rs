@@ -12,6 +12,7 @@ mod recognising;
 mod refusal;
 mod rows;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -184,11 +185,15 @@ impl Sieve {
         let rows = self.without_masked(&rows).unwrap_or(rows);
         let (mut judged, mut others) = (Labels::default(), ChunkBuilder::default());
         self.recognised.lock().iter().for_each(|it| judged.merge(Labels::of(it)));
-        others.append(&rows, |at, _| {
-            !rows.triples[at].iter().any(|it| judged.has(rows.terms.get(*it as usize)))
-        });
-        let going = going_in(&others.finish(), &self.view.within(graphs.iter().map(String::as_str)));
-        let left = self.sift(rows)?;
+        let is_judged =
+            |at: usize| rows.triples[at].iter().any(|it| judged.has(rows.terms.get(*it as usize)));
+        others.append(&rows, |at, _| !is_judged(at));
+        // The erased labels of any other stay in the head beneath their masks, since a purge must remember that structure whole.
+        let plain = View { has_labels: false, ..self.view.clone() };
+        let going = going_in(&others.finish(), &plain.within(graphs.iter().map(String::as_str)));
+        let by_labels = self.view.sight(&rows).0.into_iter().filter(|it| is_judged(it.0));
+        let stopped = BTreeSet::from_iter(plain.sight(&rows).0.into_iter().chain(by_labels).map(|it| it.0));
+        let left = self.without(&rows, stopped.into_iter()).unwrap_or(rows);
         Ok(self.pass(&Pass::Remove(going), &left)?.unwrap_or(left))
     }
 
