@@ -27,6 +27,7 @@ pub async fn take_part(world: World, slot: Slot) {
                 slot,
                 lists: start.checkpointed(slot).partitions.clone(),
                 bundled: Vec::new(),
+                bundles: BTreeMap::new(),
                 round: start.next_round(slot),
                 next: Portion::default(),
                 sharings: BTreeMap::new(),
@@ -48,6 +49,8 @@ struct Members {
     lists: Vec<Vec<FileId>>,
     /// The facts that are in no partition's list of files yet.
     bundled: Vec<Fact>,
+    /// Each member's bundle of the round before.
+    bundles: BTreeMap<NodeId, Bundle>,
     round: u32,
     next: Portion,
     sharings: BTreeMap<NodeId, u64>,
@@ -263,13 +266,20 @@ impl Members {
         Change { partition: partition as u32, keep: keep as u32, segments: vec![label(id)], holders }
     }
 
-    /// A member's bundle, if it needs one, and the nodes that are to hold it.
+    /// A member's bundle, if it needs one, and the nodes that have yet to be sent it.
     fn bundle(&mut self, member: NodeId) -> Option<(Bundle, Vec<NodeId>)> {
         let mut facts = self.bundled.clone();
         facts.retain(|fact| self.homes(fact.partition)[0] == member);
+        let before = self.bundles.remove(&member);
         let homes = self.homes(facts.first()?.partition).to_vec();
+        if let Some(same) = before.filter(|it| self.world.state().contents[&it.label.id] == facts) {
+            self.bundles.insert(member, same.clone());
+            return Some((same, Vec::new()));
+        }
         let partitions = facts.iter().map(|fact| fact.partition as u32).collect();
-        Some((Bundle { label: label(self.make_file(facts)), partitions }, homes))
+        let bundle = Bundle { label: label(self.make_file(facts)), partitions };
+        self.bundles.insert(member, bundle.clone());
+        Some((bundle, homes))
     }
 
     fn make_file(&mut self, facts: Vec<Fact>) -> FileId {
