@@ -18,7 +18,19 @@
 | the busiest machine, CPU ms | 7.8; 6.8 | 11.5; 6.8 | 23.3; 12.5 |
 
 Before is 21f3c8a3. Both are `fast` builds, once each, on a machine that other work overloaded, so the counts are good and the times are not. Eight nodes use none of what follows, and show the noise.
-The rows of the reasoning process are the tree's gain alone. Those of the node are the checkpoints'. Its CPU still grows here, mostly in the kernel, since 100 nodes sync in one file system. Its heartbeats also count for more in a longer round.
+The rows of the reasoning process are the tree's gain alone.
+
+On a quiet machine of 32 cores, 58a1392e and 4fa8596d took three turns each. Milliseconds for a round, with its wait for checkpoints:
+
+| | before | now | of which waiting, now | the node's CPU: before; now |
+|---|---|---|---|---|
+| 100 nodes, a first run | 101, 96, 105 | 35, 34, 35 | 10 to 12 | 4.5 to 5.1; 5.2 to 5.6 |
+| a later run | 41, 40, 41 | 34, 33, 34 | 14 to 17 | 3.6 to 4.1; 4.0 to 4.2 |
+| 32 nodes, a first run | 14.1, 16.8, 14.2 | 12.8, 12.3, 12.4 | 3 | 1.9 to 3.4; 4.8 to 5.1 |
+| a later run | 9.5, 12.1, 11.7 | 11.7, 11.1, 11.8 | 3 | 1.9 to 3.8; 4.3 to 4.7 |
+
+So where the grid was in use, 32 nodes gain no time. **And the changes to checkpoints show no gain in the nodes' CPU here, but a loss.** A profile on the busy machine has the kernel's look-ups of file system blocks and its locks first, and nothing of ours over 1%.
+We take that for the price of making and deleting bundles ever faster in one file system that all nodes share, which separate machines would not pay (*guess*). The leader's own gain was not timed by itself.
 
 ## The end of an exchange
 A first run connects all to all, so that large messages cross once. But then timely's report of progress goes from each process to each other in every exchange: 199 packets out and in, and a thread to wake for each.
