@@ -97,12 +97,12 @@ def main() -> None:
     options = parser.parse_args()
     descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
-    for options.nodes in options.sizes:
+    for nodes in options.sizes:
         with ExitStack() as stack:
             rules = Path(options.folder, f"chains-{os.getpid()}.n3")
             rules.write_text(RULES)
             stack.callback(rules.unlink)
-            options.rules = str(rules)
+            options.nodes, options.rules = nodes, str(rules)
             cluster = Cluster(options.binary, options, stack)
             for name in "first", "later":
                 print(json.dumps(measure(cluster, name, options)), flush=True)

@@ -30,7 +30,7 @@ On a quiet machine of 32 cores, 58a1392e and 4fa8596d took three turns each. Mil
 | a later run | 9.5, 12.1, 11.7 | 11.7, 11.1, 11.8 | 3 | 1.9 to 3.8; 4.3 to 4.7 |
 
 So where the grid was in use, 32 nodes gain no time. **And the changes to checkpoints show no gain in the nodes' CPU here, but a loss.** A profile on the busy machine has the kernel's look-ups of file system blocks and its locks first, and nothing of ours over 1%.
-We take that for the price of making and deleting bundles ever faster in one file system that all nodes share, which separate machines would not pay (*guess*). The leader's own gain was not timed by itself.
+With the files in memory, 32 nodes each take 1.4 to 1.6 ms before and 1.4 to 1.5 now, in two turns. So the loss is the shared file system's, in which bundles now come and go faster. The leader's own gain was not timed by itself.
 
 ## The end of an exchange
 A first run connects all to all, so that large messages cross once. But then timely's report of progress goes from each process to each other in every exchange: 199 packets out and in, and a thread to wake for each.

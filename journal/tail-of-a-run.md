@@ -6,7 +6,7 @@ On 48 machines a night's run took 146 s at 21f3c8a3, while the median machine wa
 ## What had the core
 **Merges.** One machine was last in staging, in comparing and in the run's first two rounds, which it held up by 57 s, and was then relieved as too slow. In the run's first 36 s it sent 667 MB, and another 377. The others sent 90.
 Two nodes wrote 587 and 298 MB meanwhile, and no other over 7. So those were copies of merged segments, from the first load. A merge pauses for a run, but the copies that had begun did not, and these machines pay for their network with CPU.
-We had been about to build a verdict in the middle of a round for this machine. Its slowness was largely our own.
+7060d5f3 keeps merges out of a night's way. We had been about to build a verdict in the middle of a round for this machine. Its slowness was largely our own.
 
 **Checks of the links.** Once a round is a second old, each member pinged 16 others twice a second and opened a connection to 8, for each of which the other end starts a thread. In heavy rounds that went on for minutes, and the last machine had to answer as many as any.
 The pause now grows to half the round's age, and to a quarter of a second for each peer that is checked. 48 local nodes, in a round that a failpoint holds:
