@@ -33,4 +33,7 @@ With four workers that night still gives way to a rebuild. By my reckoning the r
 - After a dear search, a deletion ends with one more search, of a few exchanges.
 - Work is not told apart by suspect. So the cheap suspects that were spared beside a hub are put off with it, and one that is then lost adds its rounds to the end.
 
-**What is left.** The first search and the last still list the hub's links. And each time that a suspect which was put off is lost, and the rounds that follow reach the hub again, it takes two more.
+**The first search and the last.** They still listed the hub's links, since a few suspects were always searched in one join for all their reasons. That join is now given up after the work of an empty round, and the
+suspects go the way of many: a few reasons are tried first, and all only if none of those is older. One lost link of 300,000 is the test.
+
+**What is left.** A hub whose older reasons are rare among its links still has them all listed, twice. And each time that a suspect which was put off is lost, and the rounds that follow reach the hub again, it takes two more.

@@ -103,6 +103,32 @@ fn a_triple_that_a_chain_passed_along_is_derived_anew() {
     assert_exact(&closure, &[turtle([schema, later])], &first);
 }
 
+/// In each case `:x a :D` loses its reason, and seems to have another along the hierarchy.
+#[test]
+fn a_hierarchy_spares_nothing_for_a_class_that_goes_too() {
+    let late = ":q0 owl:inverseOf :q1 . :q1 owl:inverseOf :q2 . :q2 rdfs:domain :C .";
+    let cycle = ":D owl:onProperty :to ; owl:allValuesFrom :C . :x :to :x . :C rdfs:subClassOf :D .";
+    let edge = "<http://www.w3.org/2000/01/rdf-schema#subClassOf>";
+    let own_edge = format!(
+        ":D owl:onProperty :to ; owl:allValuesFrom [ owl:onProperty {edge} ; owl:hasValue :D ] . :x :to :C ; a :C ."
+    );
+    // (what stays, what is older than `:x a :D` and goes, what comes)
+    for (staying, older, gained) in
+        [(late, ":x :q0 :y .", ":C rdfs:subClassOf :D ."), (cycle, "", ""), (&own_edge, "", "")]
+    {
+        let [staying, older, gained] = [staying, older, gained].map(|it| turtle([it.to_owned()]));
+        let (mut closure, lost) = (StoredClosure::empty(5), turtle([":K rdfs:subClassOf :D .".to_owned()]));
+        let (member, mut patch) = (turtle([":x a :K .".to_owned()]), ChunkBuilder::default());
+        for (action, chunk) in [(Action::Delete, &older), (Action::Delete, &lost), (Action::Add, &gained)] {
+            chunk.iter().for_each(|triple| patch.push(action, None, triple));
+        }
+        for change in [staying.clone(), older, member.clone(), lost, patch.finish()] {
+            (closure, _) = extend(closure, change).unwrap();
+        }
+        assert_exact(&closure, &[staying, member, gained], "after the move");
+    }
+}
+
 /// Each partition merges in its own time. So the subject's may have forgotten that `:x a :A` was once direct, while the
 /// object's still has that entry, beneath a retirement that lacks the flag.
 #[test]

@@ -39,9 +39,9 @@ const INPUT_PER_LOST_MIN: u64 = 12;
 const TRIES_MIN: u64 = 8;
 /// The reserve is this many times the share.
 const RESERVE_FACTOR: u64 = 3;
-/// A worker keeps its reserve until it has retired one in so many of its triples. That is twice as many as when a tenth of the
-/// closure goes, since workers differ, and some triples come back.
-const TRIPLES_PER_RETIRED_MIN: u64 = 5;
+/// A worker keeps its reserve until it has retired one in so many of its triples. Retiring one costs about twice as much as deriving one,
+/// so from a third on it is cheaper to derive the rest anew. But the counts include the triples that were rewritten or retired before.
+const TRIPLES_PER_RETIRED_MIN: u64 = 4;
 
 /// What one worker may still spend.
 #[derive(Clone)]

@@ -107,6 +107,14 @@ fn a_deep_hierarchy_loses_a_superclass_in_few_rounds() {
     assert!(rounds.len() < 8, "{} rounds", rounds.len());
 }
 
+/// Each thing loses 225 classes of 1,000.
+#[test]
+fn over_a_fifth_of_the_closure_goes_without_a_rebuild() {
+    let above = |it| format!(":{} rdfs:subClassOf :C{it} . ", if it < 225 { "Old" } else { "Kind" });
+    let staying = String::from_iter((0..1000).map(above)) + &things("a :Kind");
+    assert_eq!(retired(&staying, [":Kind rdfs:subClassOf :Old .", ""]), 226 * (THINGS + 1));
+}
+
 #[test]
 fn a_deletion_does_not_give_way_to_a_rebuild_that_would_not_fit() {
     let (staying, change) = (line(1, 300) + &things("a :C0"), [":C0 rdfs:subClassOf :C1 .", ""]);

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     algorithms::for_each_under,
-    dataflow::{Any, Channel},
+    dataflow::{Any, Channel, Sum},
     maintain::{Context, Triples},
     state::{Cardinalities, DIRECT, Purpose, Replicated, Store},
 };
@@ -34,21 +34,26 @@ const STARTS_MAX: usize = 32;
 pub(super) struct Hierarchies {
     /// [`Program::firm_chains`](crate::plan::Program::firm_chains), from when it is first needed.
     chains: Option<Vec<(Id, Id)>>,
-    /// Whether the present round's suspects are worth the exchanges.
-    is_due: bool,
+    /// Whether the last round has retired many triples, and the transitive predicates among those.
+    was_heavy: bool,
+    shortened: Vec<Id>,
     paths: Paths,
 }
 
 impl Hierarchies {
     /// Begins a round that follows from triples with these `counts`. The input has lost all that it is going to by then.
     pub fn begin_round(&mut self, counts: &Cardinalities, worker: &Context) {
-        self.is_due = is_heavy(counts.total.all(), worker)
-            || counts.within(Span::FACTS).any(|it| worker.program.is_transitive(it.0));
+        self.was_heavy = is_heavy(counts.total.all(), worker);
+        let predicates = counts.within(Span::FACTS).map(|it| it.0);
+        self.shortened = predicates.filter(|&it| worker.program.is_transitive(it)).collect();
     }
 
     /// Those of the `suspects` that stay, with their births. `None` only if no worker has any.
+    ///
+    /// Asking takes five exchanges or more. So it is done only if many suspects may stay, or if a hierarchy that other triples hang on has
+    /// just lost pairs, since one of those may stand for millions.
     pub fn spare(&mut self, suspects: &Triples, before: &Store, worker: &mut Context) -> Option<Triples> {
-        self.is_due.then_some(())?;
+        (self.was_heavy || !self.shortened.is_empty()).then_some(())?;
         let chains = self.chains.get_or_insert_with(|| {
             let (Replicated { cardinalities, broadcast }, schema) =
                 (&mut *worker.replicated, worker.program.whole_schema());
@@ -57,7 +62,13 @@ impl Hierarchies {
             chains.retain(|&(carried, _)| cardinalities.get(carried).all() > 0);
             chains
         });
-        (!chains.is_empty()).then_some(())?;
+        let schema = worker.program.whole_schema();
+        let bears_others = |&lost: &Id| {
+            chains.iter().any(|&(carried, along)| along == lost && carried != lost)
+                || schema.iter().any(|it| it.predicate == lost)
+        };
+        let mut is_worth_it = self.shortened.iter().any(bears_others);
+        (!chains.is_empty() && (self.was_heavy || is_worth_it)).then_some(())?;
 
         let (since, mut spared) = (Triples::since(before.generation + 1, worker.store), None);
         let (mut unasked, home) =
@@ -70,11 +81,12 @@ impl Hierarchies {
                     [&store.partitions[place].stored, &since.partitions[place], &suspects.partitions[place]];
                 add_questions(questions, (place, some), own, partitions);
             });
-            let votes = (Any(questions.pairs().len() > 0), Any(unasked.are_any_left()));
+            let votes = (Sum(questions.triples()), Any(unasked.are_any_left()));
             let pairs = questions.pairs().map(|pair| (pair.key().partition(), (pair, home)));
             let outbox = worker.exchange.outbox_of(ASKED, pairs);
-            let (asked, (any_asked, any_left)) = worker.exchange.complete((outbox, votes));
-            if any_asked {
+            let (asked, (triples, any_left)) = worker.exchange.complete((outbox, votes));
+            is_worth_it |= any_left || is_heavy(triples, worker);
+            if is_worth_it && triples > 0 {
                 let answers = self.paths.answer(asked.into_items(), (before, &since), worker);
                 let spared = spared.get_or_insert_with(|| Triples::none(worker.store));
                 questions.settle(worker.exchange.shuffle(answers), spared, worker.store);

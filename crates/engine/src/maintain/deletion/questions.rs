@@ -72,7 +72,11 @@ impl Questions {
         }
     }
 
-    pub fn pairs(&self) -> impl ExactSizeIterator<Item = Entry> {
+    pub fn triples(&self) -> u64 {
+        self.triples.len() as u64
+    }
+
+    pub fn pairs(&self) -> impl Iterator<Item = Entry> {
         self.pairs.keys().copied()
     }
 
