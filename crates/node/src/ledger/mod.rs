@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tessera_catalog::{Batch, Catalog, Command, InputCommand, Label, Outcome, Records, Refusal, Volume};
+use tessera_catalog::{Catalog, Command, InputCommand, Label, Outcome, Records, Refusal, Volume};
 use tessera_consensus::history::volume::{decode, hash_of_id};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -22,17 +22,12 @@ use crate::{Error, Node};
 
 /// So many volumes stay decoded.
 const CACHED_MAX: usize = 4;
-/// And so many small records of publishers' patches. Each patch reads all since the last fold, and those of many graphs fill a volume each.
-const PATCHES_CACHED_MAX: usize = 256;
-const PATCH_CHUNKS_MAX: usize = 64;
 
 /// What a node keeps of the volumes that it has read.
 #[derive(Default)]
 pub(crate) struct Volumes {
     /// The latest first.
     cached: Mutex<VecDeque<(Label, Arc<Records>)>>,
-    /// The same, each with its volume and its id.
-    patches: Mutex<VecDeque<(Label, String, Arc<Batch>)>>,
     index: Arc<Mutex<Index>>,
 }
 
@@ -61,7 +56,6 @@ impl Node {
     /// Frees the memory of the volumes that have been read.
     pub async fn forget_volumes(&self) {
         self.volumes.cached.lock().await.clear();
-        self.volumes.patches.lock().await.clear();
     }
 
     /// `catalog` or a later one, with the record of the batch `id` if there has ever been one.
@@ -165,37 +159,15 @@ impl Node {
         }
         for place in self.volumes_with_hash(catalog, hash_of_id(id)).await? {
             let Some(volume) = catalog.inputs.ledger().volumes.get(place) else { continue };
-            if let Some(found) = self.record_in(catalog, volume, id).await? {
-                let batches = vec![(id.to_owned(), found)];
-                return Ok(Some((volume.clone(), Records { batches, ..Records::default() })));
+            if let Some(found) = self.read_volume(catalog, volume).await?.batches.iter().find(|it| it.0 == id)
+            {
+                return Ok(Some((
+                    volume.clone(),
+                    Records { batches: vec![found.clone()], ..Records::default() },
+                )));
             }
         }
         Ok(None)
-    }
-
-    async fn record_in(
-        &self,
-        catalog: &Catalog,
-        volume: &Volume,
-        id: &str,
-    ) -> Result<Option<Arc<Batch>>, Error> {
-        let is_it = |it: &&(Label, String, _)| it.1 == id && volume.labels.contains(&it.0);
-        if let Some((.., known)) = self.volumes.patches.lock().await.iter().find(is_it) {
-            return Ok(Some(known.clone()));
-        }
-        let records = self.read_volume(catalog, volume).await?;
-        let found = records.batches.iter().find(|it| it.0 == id).map(|it| it.1.clone());
-        let is_kept = |it: &Arc<Batch>| {
-            it.source.is_patch_of_source()
-                && it.chunks.len() <= PATCH_CHUNKS_MAX
-                && it.source.traces.masks.is_empty()
-        };
-        if let Some((label, patch)) = volume.labels.first().zip(found.clone().filter(is_kept)) {
-            let mut patches = self.volumes.patches.lock().await;
-            patches.push_front((*label, id.to_owned(), patch));
-            patches.truncate(PATCHES_CACHED_MAX);
-        }
-        Ok(found)
     }
 }
 
