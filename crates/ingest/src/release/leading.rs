@@ -267,9 +267,9 @@ impl Comparison {
         mut step: impl FnMut(bool) -> Step,
     ) -> Result<Vec<T>, Error> {
         let (node, began, mut name, tasks) = (&self.uploads.node, Instant::now(), "", &Mutex::new(tasks));
-        // So the disks still fill alike.
+        // So the disks still fill alike. A helper may well have three files where the others have two.
         let own_rows_max =
-            self.located.sent.rows * 3 / 2 / node.consensus.local().usable_nodes().len().max(1) as u64;
+            self.located.sent.rows * 5 / 3 / node.consensus.local().usable_nodes().len().max(1) as u64;
         let steps = self.members.iter_mut().map(|member| {
             let step = step(member.rows <= own_rows_max);
             name = step.name();
