@@ -14,7 +14,7 @@ A release that has a head is an ordinary batch of `Add` and `Delete` rows, whose
 | **its text** | Built. None of them has a new format to read. It costs the text of 1% of the rows each night, and a comparison reads dead rows until they are compacted. |
 
 - **Only [corrected structures](remembered-structures.md) are ever relabelled.** A *structure* is all rows that blank nodes join. One that both sides have stays as it is stored, and the delivered copy is dropped. One that came keeps its delivered labels, which have the scope of their release and file. So the data of 0.5 keeps its own.
-- **Nothing else is kept:** no index, no key and no cache. So backups and purges have no hashes to care for, the cluster may change its size, and a lost node loses only scratch files.
+- **Nothing else is kept** (until [kept sums](kept-sums.md))**:** no index, no key and no cache. So backups and purges have no hashes to care for, the cluster may change its size, and a lost node loses only scratch files.
 - **A difference is right only on its base.** So it is committed on condition that the head is still the one that was read, a publication is refused if the live head has moved, and only the latest release can be withdrawn.
   A restore that would put a lost release beneath a later difference asks first. The tests of forked histories found that case.
 - **A resend cannot refill a lost difference,** since which of two equal structures it kept cannot be found out. A backup does, or a withdrawal, or `--again`.
@@ -89,7 +89,7 @@ With `--release ID --part I/K`, each of K senders stages its files, and the last
 
 ## The chance of a missed change
 Hashes are made of AES under a key that is new for each release, so no publisher can aim at a collision. A change is missed only if two units agree in 102 bits, or a subject's sum of 72 bits is 0 by chance.
-For two releases of 12 billion rows that is under one in 10^10, even if every row has changed. The next night has another key, and mends a miss.
+For two releases of 12 billion rows that is under one in 10^10, even if every row has changed. The next night has another key, and mends a miss. ([Keys now last a month.](kept-sums.md#the-lasting-key))
 
 `Tally::check` compares sums at both ends: the rows read with those on record, the entries sent with those sorted, and the answers with new hashes of the text that is given out. A structure is checked there by its place, and is not hashed again.
 

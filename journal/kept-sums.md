@@ -1,0 +1,65 @@
+# Kept sums: a comparison that does not read the head
+
+**The problem.** On 48 machines of one core, a comparison of 12 billion rows took 209 s of a night of 590. The median machine read the head for 100 s, picked for 32 and paired for 7. One machine at a third of the others' speed was last in each step.
+Reading was hashing and shaping, with about 30 s for 1.1 GB of entries. Picking was unpacking every chunk of both sides for one row in a hundred. The limit is to read those chunks, about 4 GB, and to handle 2% of the rows: some 15 s.
+
+## What is kept, and where
+Reading some whole parts of a head yields their `Sums`: an entry for each subject of each chunk, a shape for each structure, and a root for each blank node. The node that has made them keeps them, and gets that task again the next night.
+A first release in parts leaves the sums that staging has made, since its chunks are stored just as they were staged.
+
+| option | outcome |
+|---|---|
+| Named files beside the chunks | They would outlive a restart. But a purge would have to find them, on a node that was away too, and wait for that. Backups, salvage, scrubbing and the count of room would each have met a new kind of file. Not built. |
+| **Scratch files without names** | Built. A node that restarts has none, and one that learns of a purge drops all. The estimates of room already count them as free. **A restart, a purge or a fold costs one slow night.** |
+| The head's entries, kept at the nodes that pair them | It halves the traffic. But one lost node would spoil all, unless both kinds were kept, and a first night would gain nothing. Not built. |
+| Read the head while files are still staged | It only moves work on a machine that is busy, and the slowest is busy to the end. Not built. |
+
+- **They count only for the same chunks,** going by their checksums, and are checked before each use. Damage drops them. So does a comparison that fails its own check, or the next would fail in the same way.
+- **Each chunk of the head is still read once,** if only for its checksum. Otherwise an unchanged release would be acknowledged on a head that had rotted.
+- **They make way** when a disk has less room than twice their size, and during a release before anything else does.
+- **A comparison that has lost a node** begins again, but the others still have their sums, also those that the failed try has made.
+
+**Deletions join a part each night,** so the sums of a part would be out of date after one. To find the deleted structures by their labels would need 12 bytes for each blank node. But a difference deletes whole structures, so its chunks can be shaped by themselves.
+A shape does not say which of two twins has gone, so each has a *name* of 32 bits: the sum of its labels' hashes. Unless each deleted structure matches exactly one, the part is read anew. That covers a publisher's patch, and a corrected structure that comes back.
+Remembered labels are looked for apart, and only when they have changed.
+
+| bytes a row | blank nodes | none |
+|---|--:|--:|
+| kept | KEPTB | KEPTN |
+| a staged file: before; now | STAGEDB | 19.0; 16.1 |
+
+An entry is stored in 14 bytes for 24, a shape in 19 for 24, and a root in one for four.
+
+## The lasting key
+A release takes the key on the record of the one before. The hashes are a keyed function that no sender sees, so the chance of a miss is the same for each night: under one in 10^10, if all of 12 billion rows change.
+But a miss would now stay until its subject changes again. So a key has the day on which it was drawn in two of its bytes, and lasts 30 days. That needs no new record, and holds through folds and restores. `--again` draws a new one at once.
+
+Whoever has a backup has that key, and could make a change that goes unnoticed for the rest of the month. They would also have to be the publisher, who could as well leave the change out.
+
+| not built | why |
+|---|---|
+| A new key after so many releases | A fold shortens the chain that would be counted, and an unchanged release leaves no record. |
+| A new key each night, and reading the head by day | It spares no CPU, and nights in a row gain nothing. |
+
+## A structure counts in its subject's sum
+Three quarters of all entries were structures. Now one that hangs from a subject of its chunk is added to that subject's sum, and only the structures of the subjects that differ are sent, in a further round.
+Structures are counted, so any choice of such *anchors* is right. Rows are not, which is why the nested nodes of a dump without blank nodes cannot be bundled alike: a repeat of a row could hide in a bundle that has cancelled, and the row would be deleted.
+
+## Picking
+- **Positions.** A block of 64 rows can name only the terms that are new in or just before it, its far ones, and what its codes stood for. If none is wanted, the decoder's state after it follows from counts of bits (`rdf/chunk/naming`). No format changes.
+- **Staged terms.** Front coding was thought to rule out reading one term. But a term that shares with its model all that a later one needs can be left out, and a pass back over the heads finds the few that cannot.
+- **A wrong guess.** The first version was no quicker than decoding all. The compiler had not vectorised the greatest distance of a block, which took three quarters of the time. Four comparisons of vectors now bound it.
+
+## The slowest node
+- What is wanted of a chunk is an *order* of about 20 KB. A node that has ended its picking says so, and the others hand it orders for the chunks that it holds too. An answer that is late is not waited for.
+- A node pairs a share of the hashes that falls with the square of the speed at which it has staged. Under 0.6 of the median's it reads no part anew, so it does not come to keep any either.
+
+## Figures
+FIGURES
+
+## What is left
+- **Without blank nodes the entries are the bottleneck:** 83 million on each side of a machine, or 2.5 GB each way. By the trial's cost of a byte that is over a minute.
+  A first round with sums of 34 bits, and a check of the rest over all that have cancelled, would spare 28%. Keeping the head's entries where they are paired would spare half.
+- Nothing makes the sums anew by day, after a restart, a purge, a fold or the end of a key. Nor does a first release of one file leave any.
+- A part that is read anew is still one thread's work, and a node picks from its own staged files however slow it is.
+- zstd must unpack each whole chunk of the head.
