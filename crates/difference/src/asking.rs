@@ -65,12 +65,10 @@ impl Read {
         Ok(Subjects { places, kept, of_structures })
     }
 
-    /// For one of some `subjects`, with its structures or without.
+    /// That of the rows without blank nodes of a `kept` subject.
     #[inline]
-    fn entry(&self, subjects: &Subjects, at: usize, has_structures: bool) -> Entry {
-        let (kept, more) = (subjects.kept[at], if has_structures { subjects.of_structures[at] } else { 0 });
-        let sum = if self.negates { sum_in(kept).wrapping_neg() } else { sum_in(kept) };
-        Entry::of_subject(kept, sum.wrapping_add(more), subjects.places[at])
+    fn plain_sum(&self, kept: KeptSum) -> u128 {
+        if self.negates { sum_in(kept).wrapping_neg() } else { sum_in(kept) }
     }
 }
 
@@ -107,7 +105,13 @@ impl Share {
         let mut outbox = Outbox::new(self, Message::Question, post);
         for number in (0..read.chunks.len()).filter(|_| self.plan.wanted == Wanted::Difference) {
             let subjects = read.subjects(number, |_, _, _| {})?;
-            (0..subjects.kept.len()).try_for_each(|at| outbox.ask(read.entry(&subjects, at, true)))?;
+            for ((kept, more), place) in
+                subjects.kept.into_iter().zip(subjects.of_structures).zip(subjects.places)
+            {
+                let sum = read.plain_sum(kept).wrapping_add(more);
+                outbox.tally.uncancelled = outbox.tally.uncancelled.wrapping_add(sum);
+                outbox.ask(Entry::brief_of_subject(kept, sum, self.plan.salt, place))?;
+            }
         }
         outbox.tally.rows[usize::from(read.is_old)] = read.part.rows() + read.since.rows;
         outbox.tally.oversized = read.part.oversized;
@@ -128,9 +132,9 @@ impl Share {
             let differ =
                 Vec::from_iter(subjects.places.iter().map(|it| marks.has((it - first_place) as usize)));
             for at in (0..differ.len()).filter(|at| differ[*at]) {
-                outbox.tally.unpicked =
-                    outbox.tally.unpicked.wrapping_sub(read.entry(&subjects, at, true).witness());
-                outbox.ask(read.entry(&subjects, at, false))?;
+                let kept = subjects.kept[at];
+                outbox.tally.uncancelled = outbox.tally.uncancelled.wrapping_sub(subjects.of_structures[at]);
+                outbox.ask(Entry::of_subject(kept, read.plain_sum(kept), subjects.places[at]))?;
             }
             let mut open = structures.drain(..).filter(|it| is_whole || differ.get(it.2) != Some(&false));
             open.try_for_each(|(hash, root, _)| outbox.ask(entry(hash, root)))?;

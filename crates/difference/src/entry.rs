@@ -2,6 +2,9 @@
 //!
 //! A change is missed only if two units have the same 102 bits, or if the 72 bits of a subject's sum are 0 by chance. Among two
 //! releases of 12 billion rows, even if all have changed, that is under one in 10^10.
+//!
+//! The first round sends only *brief* sums: 42 bits of their products with a salt. All that cancel there must also cancel in full, when
+//! they are [added up](crate::Tally::check). On about one night in 10,000 they do not, and the comparison is repeated with another salt.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
@@ -13,10 +16,16 @@ pub(crate) const IS_OLD: u64 = 1 << PLACE_BITS;
 const DELETES: u64 = IS_OLD << 1;
 pub(crate) const SPARE_SHIFT: u32 = PLACE_BITS + 2;
 const SUM_BITS: u32 = 72;
-/// Those of a key that count in the first round. Two subjects with the same are only summed together.
+/// Those of a key that count in a round of sums. Two subjects with the same are only summed together.
 const SHORT_KEY: u64 = u64::MAX << KEY_SHIFT | 1;
 const KEY_SHIFT: u32 = 26;
-const SUM_MASK: u128 = (1 << SUM_BITS) - 1;
+pub(crate) const SUM_MASK: u128 = (1 << SUM_BITS) - 1;
+/// The lowest bits of a brief sum, which are 0.
+const CUT_BITS: u32 = 30;
+/// What such an entry's [sum](Entry::sum) may lack at most.
+pub(crate) const CUT_SUM: u128 = 1 << (128 - SUM_BITS + CUT_BITS);
+/// Where a brief entry has its key and its sum, as one number.
+pub(crate) const BRIEF_SHIFT: u32 = 48;
 
 /// Which release a chunk is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +113,27 @@ impl Entry {
         }
     }
 
-    /// With only the bits that the first round needs.
+    /// The same with a brief sum.
+    #[inline]
+    pub(crate) fn brief_of_subject(kept: KeptSum, sum: u128, salt: u128, place: u64) -> Self {
+        Self::of_subject(kept, sum.wrapping_mul(salt) >> CUT_BITS << CUT_BITS, place)
+    }
+
+    /// From the top its key and its sum, and at the bottom its place. That is all that a brief one has.
+    #[inline]
+    pub(crate) fn to_brief(self) -> u128 {
+        let key = u128::from(self.key >> KEY_SHIFT) << (64 + KEY_SHIFT);
+        key | (self.sum() / CUT_SUM) << BRIEF_SHIFT | u128::from(self.place())
+    }
+
+    #[inline]
+    pub(crate) fn from_brief(brief: u128) -> Self {
+        let sum = (brief >> BRIEF_SHIFT << CUT_BITS) & SUM_MASK;
+        let tail = ((sum >> 64) as u64) << SPARE_SHIFT | brief as u64 & (IS_OLD - 1);
+        Self { key: (brief >> 64) as u64 >> KEY_SHIFT << KEY_SHIFT, value: sum as u64, tail }
+    }
+
+    /// With only the bits that a round of sums needs.
     #[inline]
     pub(crate) fn shortened(self) -> Self {
         Self {
@@ -153,9 +182,9 @@ impl Entry {
         ((mixed * shares as u64) >> 32) as usize
     }
 
-    /// What the node that picks its rows can work out again. A structure is not hashed a second time.
+    /// What the node that picks its rows can work out again. A structure is not hashed a second time, and a subject's sum is checked apart.
     #[inline]
-    pub(crate) fn witness(self) -> u64 {
-        if self.is_structure() { self.place() + 1 } else { self.value }
+    pub(crate) fn witness(self, is_suspect: bool) -> u64 {
+        if self.is_structure() { self.place() + 1 } else { u64::from(is_suspect) * self.value }
     }
 }

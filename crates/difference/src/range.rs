@@ -8,18 +8,34 @@ use std::path::Path;
 use tessera_spill::{Extent, HashSorter, Scratch};
 
 use crate::Entry;
+use crate::entry::CUT_SUM;
 
 const PAGE_ENTRIES: usize = 4096;
 
+/// What the entries are that are no structures.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Round {
+    BriefSums,
+    Sums,
+    Suspects,
+}
+
 pub(crate) struct Range {
-    pub sorter: HashSorter<Entry>,
+    sorter: Sorter,
     group: Group,
+}
+
+/// The first round has by far the most entries, and those take a third less room.
+enum Sorter {
+    Brief(HashSorter<u128>),
+    Full(HashSorter<Entry>),
 }
 
 /// The entries so far of one structure, subject or suspect.
 struct Group {
-    /// Whether the entries that are no structures are suspects.
-    has_suspects: bool,
+    round: Round,
+    /// The sum of a subject counts as 0 if it lacks no more than this.
+    slack: u128,
     first: Option<Entry>,
     sum: u128,
     /// Those that differ, unless a later one makes up for them.
@@ -28,10 +44,24 @@ struct Group {
 
 impl Range {
     /// Beyond `memory_bytes` it spills to `folder`.
-    pub fn new(has_suspects: bool, folder: &Path, memory_bytes: usize) -> Self {
+    pub fn new(round: Round, folder: &Path, memory_bytes: usize) -> Self {
         let waiting = Stack { top: Vec::new(), pages: Vec::new(), file: Scratch::new(folder) };
-        let group = Group { has_suspects, first: None, sum: 0, waiting };
-        Self { sorter: HashSorter::new(folder, memory_bytes), group }
+        let sorter = match round {
+            Round::BriefSums => Sorter::Brief(HashSorter::new(folder, memory_bytes)),
+            _ => Sorter::Full(HashSorter::new(folder, memory_bytes)),
+        };
+        Self { sorter, group: Group { round, slack: 0, first: None, sum: 0, waiting } }
+    }
+
+    pub fn round(&self) -> Round {
+        self.group.round
+    }
+
+    pub fn extend(&mut self, entries: &[Entry]) -> io::Result<()> {
+        match &mut self.sorter {
+            Sorter::Brief(sorter) => sorter.extend(&Vec::from_iter(entries.iter().map(|it| it.to_brief()))),
+            Sorter::Full(sorter) => sorter.extend(entries),
+        }
     }
 
     /// Shows all entries to `note`, and gives `answer` those that differ.
@@ -41,10 +71,17 @@ impl Range {
         mut answer: impl FnMut(Entry) -> io::Result<()>,
     ) -> io::Result<()> {
         let Self { sorter, mut group } = self;
-        sorter.for_each_sorted(|entries| {
+        let mut take = |entries: &[Entry]| {
             note(entries)?;
             entries.iter().try_for_each(|entry| group.take(*entry, &mut answer))
-        })?;
+        };
+        match sorter {
+            Sorter::Brief(sorter) => sorter.for_each_sorted(|all| {
+                let mut pages = all.chunks(PAGE_ENTRIES);
+                pages.try_for_each(|page| take(&Vec::from_iter(page.iter().map(|it| Entry::from_brief(*it)))))
+            })?,
+            Sorter::Full(sorter) => sorter.for_each_sorted(take)?,
+        }
         group.end(&mut answer)
     }
 }
@@ -52,7 +89,7 @@ impl Range {
 impl Group {
     #[inline]
     fn take(&mut self, entry: Entry, answer: &mut impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
-        let is_subject = !self.has_suspects && !entry.is_structure();
+        let is_subject = self.round != Round::Suspects && !entry.is_structure();
         let is_in = |first: Entry| first.key == entry.key && (is_subject || first.value == entry.value);
         if !self.first.is_some_and(is_in) {
             self.end(answer)?;
@@ -60,6 +97,7 @@ impl Group {
         }
         if is_subject {
             self.sum = self.sum.wrapping_add(entry.sum());
+            self.slack += if self.round == Round::BriefSums { CUT_SUM } else { 0 };
             return self.waiting.push(entry);
         }
         match (entry.is_structure(), entry.is_old()) {
@@ -81,11 +119,12 @@ impl Group {
         let Some(first) = self.first.filter(|it| !it.is_structure()) else {
             return self.waiting.drain(answer);
         };
-        let sum = std::mem::take(&mut self.sum);
-        if if self.has_suspects { first.is_old() } else { sum != 0 } {
+        let (sum, slack) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.slack));
+        let has_suspects = self.round == Round::Suspects;
+        if if has_suspects { first.is_old() } else { sum.wrapping_neg() > slack } {
             return self.waiting.drain(answer);
         }
-        let has_come = self.has_suspects && self.waiting.top.is_empty();
+        let has_come = has_suspects && self.waiting.top.is_empty();
         self.waiting.clear();
         if has_come { answer(first) } else { Ok(()) }
     }

@@ -13,7 +13,7 @@ use tessera_spill::{Extent, Scratch};
 use crate::bits::Bits;
 use crate::entry::PLACE_BITS;
 use crate::outbox::Outbox;
-use crate::range::Range;
+use crate::range::{Range, Round};
 use crate::tally::sum_of;
 use crate::{Age, Entry, Hasher, Tally, spool};
 
@@ -22,6 +22,8 @@ use crate::{Age, Entry, Hasher, Tally, spool};
 pub struct Plan {
     /// That of the release's parts.
     pub key: [u8; 16],
+    /// Odd, and new for each comparison.
+    pub salt: u128,
     /// How many take part.
     pub nodes: u32,
     /// Which rows are picked.
@@ -84,7 +86,7 @@ impl Share {
             folder: folder.to_owned(),
             memory_bytes,
             places_taken: AtomicU64::new(0),
-            range: Range::new(false, folder, memory_bytes / 2).into(),
+            range: Range::new(Round::BriefSums, folder, memory_bytes / 2).into(),
             marks: RwLock::default(),
             suspects: (Scratch::new(folder), Vec::new()).into(),
             tally: Mutex::default(),
@@ -118,7 +120,7 @@ impl Share {
     /// Takes what a node has [posted](Post).
     pub fn receive(&self, message: Message, entries: &[Entry]) -> io::Result<()> {
         if message == Message::Question {
-            return self.range.lock().sorter.extend(entries);
+            return self.range.lock().extend(entries);
         }
         let (mut marks, first, taken) =
             (self.marks.write(), self.first_place(), self.places_taken.load(Relaxed));
@@ -139,16 +141,21 @@ impl Share {
         post: &impl Post,
         may_go_on: impl Fn() -> io::Result<()>,
     ) -> io::Result<()> {
-        let next = Range::new(!will_narrow, &self.folder, self.memory_bytes / 2);
+        let next = Range::new(
+            if will_narrow { Round::Sums } else { Round::Suspects },
+            &self.folder,
+            self.memory_bytes / 2,
+        );
         let range = std::mem::replace(&mut *self.range.lock(), next);
         let (mut outbox, mut sorted, places) =
             (Outbox::new(self, Message::Answer, post), 0_u64, self.places_for_each_node());
+        let has_suspects = range.round() == Round::Suspects;
         let note = |entries: &[Entry]| {
             sorted = sorted.wrapping_add(sum_of(self.number, entries));
             may_go_on()
         };
         range.finish(note, |entry| {
-            outbox.tally.unpicked = outbox.tally.unpicked.wrapping_add(entry.witness());
+            outbox.tally.unpicked = outbox.tally.unpicked.wrapping_add(entry.witness(has_suspects));
             outbox.push((entry.place() / places) as u32, entry)
         })?;
         outbox.tally.unsorted = sorted.wrapping_neg();
@@ -161,7 +168,7 @@ impl Share {
             (self.take_places(chunk.triples.len())?, Vec::with_capacity(chunk.triples.len()));
         self.for_each_row(&chunk, |hash, deletes| {
             let weight = self.hasher.weight(hash, age, deletes);
-            outbox.tally.unpicked = outbox.tally.unpicked.wrapping_sub(weight as u64);
+            outbox.tally.uncancelled = outbox.tally.uncancelled.wrapping_sub(weight);
             entries.push(Entry::of_suspect(hash, age, deletes, entries.len() as u64));
         });
         outbox.tally.suspects += entries.len() as u64;

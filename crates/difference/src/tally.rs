@@ -5,6 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 use crate::Entry;
+use crate::entry::SUM_MASK;
 
 /// Of some entries and of the node that pairs them, in any order.
 pub(crate) fn sum_of(node: u32, entries: &[Entry]) -> u64 {
@@ -23,6 +24,8 @@ pub struct Tally {
     pub(crate) unsorted: u64,
     /// The answers, less the same as worked out from the rows that were picked.
     pub(crate) unpicked: u64,
+    /// The sums of all subjects, less those of the structures that were narrowed down to and of the suspects. Its lowest bits count.
+    pub(crate) uncancelled: u128,
     /// How many entries were sent.
     pub entries: u64,
     /// How many rows of either side were suspects.
@@ -37,6 +40,7 @@ impl Tally {
         self.rows = [0, 1].map(|side| self.rows[side] + other.rows[side]);
         self.unsorted = self.unsorted.wrapping_add(other.unsorted);
         self.unpicked = self.unpicked.wrapping_add(other.unpicked);
+        self.uncancelled = self.uncancelled.wrapping_add(other.uncancelled);
         self.entries += other.entries;
         self.suspects += other.suspects;
         self.oversized += other.oversized;
@@ -48,7 +52,7 @@ impl Tally {
             "not every chunk was read once"
         } else if self.unsorted != 0 {
             "the hashes that were sorted are not those that were sent"
-        } else if self.unpicked != 0 {
+        } else if self.unpicked != 0 || self.uncancelled & SUM_MASK != 0 {
             "the rows that were found are not those whose hashes differ"
         } else {
             return Ok(());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tessera_difference::{
-    Age, Entry, Gather, Hasher, Message, Part, Plan, Share, Since, Sums, Tally, Wanted, parts, scopes,
+    Age, Entry, Gather, Hasher, Message, Part, Plan, Share, Since, Sums, Tally, Wanted, parts, scopes, wire,
 };
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Operation, PackedChunk};
 
@@ -128,7 +128,7 @@ fn compare(
     let uneven = Vec::from_iter(plan.key[..nodes].iter().map(|it| 1 + it % 5));
     shares.iter().for_each(|it| it.divide(&uneven));
     let post = |node: u32, message, entries: &[Entry]| {
-        let share = &shares[node as usize];
+        let (share, entries) = (&shares[node as usize], &wire::decode(&wire::encode(entries)).unwrap()[..]);
         match (fault, message) {
             ("an entry is lost", Message::Question) | ("an answer is lost", Message::Answer) => {
                 share.receive(message, &entries[1..])
@@ -222,7 +222,12 @@ fn compare(
 fn plan(wanted: Wanted, random: &mut Rng) -> Plan {
     // Most nights have the key of the night before.
     let lasting = KEPT.with_borrow(|it| Some(it.last()?.0[0].0)).filter(|_| random.u8(..5) > 0);
-    Plan { key: lasting.unwrap_or(random.u128(..).to_le_bytes()), nodes: random.u32(1..4), wanted }
+    Plan {
+        key: lasting.unwrap_or(random.u128(..).to_le_bytes()),
+        salt: random.u128(..) | 1,
+        nodes: random.u32(1..4),
+        wanted,
+    }
 }
 
 fn cut(files: &[Vec<Row>], random: &mut Rng) -> Vec<Vec<Chunk>> {
@@ -421,7 +426,7 @@ fn kept_sums_know_which_twin_has_gone_and_give_way_if_a_structure_goes_in_part_o
             [twin("a"), twin("b")].concat(),
         ),
     ];
-    let plan = Plan { key: [7; 16], nodes: 2, wanted: Wanted::Difference };
+    let plan = Plan { key: [7; 16], salt: 1, nodes: 2, wanted: Wanted::Difference };
     for (later, is_of_use, went) in cases {
         KEPT.take();
         compare((plan, 1 << 20), (&vec![first.clone()], true), &[], "").unwrap().1.check(7, 0).unwrap();
@@ -463,7 +468,7 @@ fn an_inexact_deletion_hides_no_row() {
 
 #[test]
 fn the_sums_notice_each_fault_between_the_two_ends() {
-    let plan = Plan { key: [4; 16], nodes: 2, wanted: Wanted::Difference };
+    let plan = Plan { key: [4; 16], salt: 1, nodes: 2, wanted: Wanted::Difference };
     let chunk = |start: &str, word| {
         chunk_of(&Vec::from_iter((0..40).map(|it| row(&format!("{start}{it}>"), "<e:p>", word))))
     };
@@ -478,6 +483,10 @@ fn the_sums_notice_each_fault_between_the_two_ends() {
             "an answer is lost",
             "the head is not read",
         ];
+        // Under this salt all brief sums cancel.
+        let blind =
+            compare((Plan { salt: 0, ..plan }, 1 << 20), (&head, true), &[vec![chunk(start, "<e:c>")]], "");
+        assert_eq!(blind.is_err(), start == "<e:");
         for fault in faults {
             assert!(with(fault).unwrap_err().to_string().contains("must be repeated"), "{fault}");
         }

@@ -218,7 +218,8 @@ impl Comparison {
         nodes.sort();
 
         let (comparison, job) = (fastrand::u64(..), uploads.job_of(state).await?);
-        let plan = Plan { key: self.located.key, nodes: nodes.len() as u32, wanted };
+        let plan =
+            Plan { key: self.located.key, salt: fastrand::u128(..) | 1, nodes: nodes.len() as u32, wanted };
         let (mut sent, mut distinct, mut found) = (Sent::default(), Distinct::default(), Found::default());
         let (own, began) = (&uploads.node, Instant::now());
         let connect = |node: NodeId| async move {
