@@ -25,8 +25,8 @@ Remembered labels are looked for apart, and only when they have changed.
 
 | bytes a row | blank nodes | none |
 |---|--:|--:|
-| kept | KEPTB | KEPTN |
-| a staged file: before; now | STAGEDB | 19.0; 16.1 |
+| kept | 2.3 | 4.2 |
+| a staged file: before; now | 15.0; 13.5 | 18.9; 16.0 |
 
 An entry is stored in 14 bytes for 24, a shape in 19 for 24, and a root in one for four.
 
@@ -45,6 +45,11 @@ Whoever has a backup has that key, and could make a change that goes unnoticed f
 Three quarters of all entries were structures. Now one that hangs from a subject of its chunk is added to that subject's sum, and only the structures of the subjects that differ are sent, in a further round.
 Structures are counted, so any choice of such *anchors* is right. Rows are not, which is why the nested nodes of a dump without blank nodes cannot be bundled alike: a repeat of a row could hide in a bundle that has cancelled, and the row would be deleted.
 
+## Brief sums, and one check of the rest
+Without blank nodes a machine has 83 million entries on each side. The first round now sends 42 bits of each sum for 72, and sorts 16 bytes for 24. Alone that would miss a change once in 10,000 nights.
+So the nodes also add up all full sums, less those that are looked at further, and that must be 0. If it is not, the comparison is repeated. The bits are the highest of the sum's product with a salt, so the next try errs elsewhere, and a miss is as unlikely as before.
+The lowest bits would have added up exactly, but would have failed in the same way for as long as the key lasts.
+
 ## Picking
 - **Positions.** A block of 64 rows can name only the terms that are new in or just before it, its far ones, and what its codes stood for. If none is wanted, the decoder's state after it follows from counts of bits (`rdf/chunk/naming`). No format changes.
 - **Staged terms.** Front coding was thought to rule out reading one term. But a term that shares with its model all that a later one needs can be left out, and a pass back over the heads finds the few that cannot.
@@ -55,11 +60,34 @@ Structures are counted, so any choice of such *anchors* is right. Rows are not, 
 - A node pairs a share of the hashes that falls with the square of the speed at which it has staged. Under 0.6 of the median's it reads no part anew, so it does not come to keep any either.
 
 ## Figures
-FIGURES
+Four nodes of one worker compared 20 million rows in four files, on a machine with a load of 100 to 200. The builds are `fast`, and ran in turn three times, for two nights each. All found the same numbers of rows. Brief sums are in none of them.
+
+| | 21f3c8a3 | kept sums | also picking and anchors |
+|---|--:|--:|--:|
+| CPU s of a comparison with blank nodes: the least; the most | 4.4; 6.2 | 2.1; 2.9 | 1.5; 2.3 |
+| the same without | 4.5; 5.2 | 3.2; 3.5 | 2.7; 3.4 |
+| MB of entries that a node sends, with blank nodes | 12.4 | 12.4 | 3.9 |
+| MB that all write in a comparison, with blank nodes | 214 to 240 | 19 to 23 | 12 to 18 |
+| s for all steps, with one node held to 0.3 of the others' CPU (one run) | 10.9 | 4.2 | 2.8 |
+
+The row of entries is the gain of anchors alone, and the fall without blank nodes in the last column that of picking alone. Helping is in both later columns, and the uneven shares in the last; neither was timed by itself.
+Staging writes one byte a row more for the anchors, which it drops at the end of the file. A first load writes its sums once more. Neither shows in the CPU, which varies by a third here.
+
+On 48 machines, c75df4cb compared 3.1 billion rows with blank nodes, which is a quarter of the size, and has all scratch in the page cache. Every night had the sums of the first load.
+
+| s: the median machine; the last | 21f3c8a3, full size | a quarter, night 1 | night 3 |
+|---|--:|--:|--:|
+| reading | 100; 139 | 3.3; 3.7 | 4.0; 4.2 |
+| narrowing | | 0.9; 1.2 | 1.0; 1.4 |
+| picking | 32; 50 | 4.9; 6.6 | 5.1; 6.9 |
+| opening, pairing and writing | 8; 20 | 1.2; 1.8 | 1.1; 1.7 |
+| in all, for the last | 209 | 13.3 | 14.2 |
+
+Four times that is 53 to 57 s, but those machines had none as slow as the first trial's, and did not read their disks.
 
 ## What is left
-- **Without blank nodes the entries are the bottleneck:** 83 million on each side of a machine, or 2.5 GB each way. By the trial's cost of a byte that is over a minute.
-  A first round with sums of 34 bits, and a check of the rest over all that have cancelled, would spare 28%. Keeping the head's entries where they are paired would spare half.
+- **Without blank nodes the entries are the bottleneck:** a machine sends and gets about 2 GB. By the trial's cost of a byte that alone is 50 s, so such a comparison should take the median machine about 80 s. It was not tried at that size.
+  Keeping the head's entries where they are paired would spare half, from the second night on.
 - Nothing makes the sums anew by day, after a restart, a purge, a fold or the end of a key. Nor does a first release of one file leave any.
 - A part that is read anew is still one thread's work, and a node picks from its own staged files however slow it is.
 - zstd must unpack each whole chunk of the head.
