@@ -3,16 +3,18 @@
 //! Left to the merges by size, a partition would double before it lost either. See journal/smaller-stores.md.
 
 use std::collections::{HashMap, HashSet, hash_map::Entry::Vacant};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use tessera_catalog::{Batch, Catalog, FileId, NodeId};
-use tessera_node::files::FileError;
+use tessera_node::files::{FileError, rebuild_bytes};
 use tessera_node::{Error, Node};
 
 use super::choice::{Merge, settled_merges};
 
 /// A partition is written anew once one in so many of its entries overrides another. Most of those delete, and so both go.
 const ENTRIES_PER_AMENDMENT: u64 = 16;
+/// The same on a disk that has no room for a rebuild.
+const ENTRIES_PER_AMENDMENT_IF_SHORT: u64 = 40;
 
 /// What has been read from files, which never change.
 #[derive(Default)]
@@ -21,6 +23,8 @@ pub struct Waste {
     counts: HashMap<FileId, [u64; 2]>,
     /// For the file of each volume, its final releases.
     sealed: HashMap<FileId, Vec<u64>>,
+    /// The revision of a catalog in which no merge was due.
+    settled_at: Option<u64>,
 }
 
 fn final_among<'a>(batches: impl Iterator<Item = &'a Arc<Batch>>) -> impl Iterator<Item = u64> {
@@ -36,14 +40,23 @@ impl Waste {
         me: NodeId,
         room_bytes: u64,
     ) -> Option<Merge> {
+        if self.settled_at == Some(catalog.revision) {
+            return None;
+        }
         self.counts.retain(|id, _| catalog.files.recorded().contains_key(id));
+        let part = LazyLock::new(|| match room_bytes < rebuild_bytes(catalog) {
+            true => ENTRIES_PER_AMENDMENT_IF_SHORT,
+            false => ENTRIES_PER_AMENDMENT,
+        });
         for merge in settled_merges(catalog, me, room_bytes) {
             if let Ok([entries, amendments]) = self.count(node, catalog, &merge.replaced).await
-                && amendments > entries / ENTRIES_PER_AMENDMENT
+                && amendments > entries / ENTRIES_PER_AMENDMENT_IF_SHORT
+                && amendments > entries / *part
             {
                 return Some(merge);
             }
         }
+        self.settled_at = Some(catalog.revision);
         None
     }
 
