@@ -39,7 +39,8 @@ IRIs, blank nodes and literals also get a table of symbols each. A hole belongs 
 | its scans of texts; 3,000 small queries | 2.5, 2.2; 10.6, 10.1 | 2.5, 2.5; 12.0, 10.3 |
 
 Old and new ran side by side at a load of 300, twice, with equal fingerprints. The times are level within that noise, but the named nodes may be a few percent dearer: each code is now unpacked and packed again to find its stem.
-At full size ids are wider, so the projection is 12.4 GB for 15.6. Blocks that 0.6 wrote are read as they are, and shrink only in a purge or a load from the batches.
+At full size ids are wider, so the projection is 12.4 GB for 15.6. With a quarter of the rows, each of 48 machines had 3.13 GB after its first night. Four times that is 12.5, where the full size had 16.4.
+Blocks that 0.6 wrote are read as they are, and shrink only in a purge or a load from the batches.
 
 ## What did not pay
 These are sums over real segments, one of them from the 48 machines. None was built.
@@ -56,17 +57,30 @@ A night changes 2.5% of the rows and adds 0.6% to the graph. What it has added a
 
 | | of the disks, a night | until now | now |
 |---|--:|---|---|
-| entries that went, and those that say so | 0.9% | until the later segments were as large as the oldest | until a sixteenth of the settled entries override others |
+| entries that went, and those that say so | 0.9% | until the later segments were as large as the oldest | until a sixteenth of the settled entries override others, or a fortieth if the disk has no room for a rebuild |
 | rows of chunks | 0.6% | until a fold, for which a disk of 24 GB never had room | until a fold |
 | the stamps of rows that went | 0.2% | for ever | until the first such merge after a fold |
-| terms | 0.15% | for ever | **for ever** |
+| terms | 0.2% | for ever | **for ever** |
+
+Thirty-two nights on 1.5 million rows, with `keep-changes 0s` and disks with room, once each. Both builds have stems, and ended with the same fingerprint.
+
+| MB on all disks after night | 0 | 7 | 13 | 14 | 22 | 26 | 31 | 32 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| merges by size alone | 55 | 69 | 81 | 78 | 90 | 93 | 103 | 106 |
+| now | 55 | 69 | 81 | 76 | 90 | 89 | 97 | 94 |
+
+**So the stores still grow faster than the graph,** which gained 20%. Nothing can be freed in the first week, and then each kind of waste rises and falls with its own period.
+After night 29 the files had 89 MB, where a fresh load would have about 64: 6 in nights that were not merged yet, 4 in chunks, 4 in stamps that had not been final at the last merge, and 4 in terms. Only the last has no bound. The catalog's log took 5 more.
+The fortieth was not measured.
 
 **The oldest segment** is merged with those that every kept version has, so nothing is left behind. [An earlier try](merging.md#nights-whose-changes-are-kept) went by sizes. That would also rewrite a closure that has only grown, and gain nothing. So the node reads how many entries override others, which each segment has in its directory.
-It costs one rewriting of the closure about every twelfth night, in the background.
+It costs one rewriting of the closure about every tenth night, in the background, or every fourth on a short disk.
 
 **Stamps** go if all of a triple's are of folded releases, and the last takes it away. A rebuild from the batches has none of those, and the states of corrections already ignore them. Two things were not obvious:
 - A withdrawal loads the later folded releases again, without their rows. It can so take back a deletion and a later addition, and rely on the first addition, which lies in the oldest segment. So a history stays if a later segment has a quad of its triple. And a run that takes back a stamp now writes the whole history, since a merge may be under way.
 - The first version dropped nothing of a first load, whose stamps say "reset" and not "supply". Only measuring showed that.
+
+Four random histories of 70 releases, edits and withdrawals had the right rows after each step. They never held over 20,000 stamps, and one without this change reached 41,000.
 
 **A fold** wanted its room beside a night's scratch files. But the old chain goes as soon as the new one is recorded, unless a tag or a draft needs it. So it now takes that room, and gives up if a release comes that needs it.
 
@@ -81,3 +95,6 @@ The gain can be seen only on those machines.
 Which terms are dead is known only once all partitions have been read, and any load may meanwhile find one and use its id. So [a purge](cleaning-a-closure.md) holds the runs, and writes a second closure.
 To do it in a merge, each segment would have to list the old terms that its run has looked up. A term could then go if the oldest kept version does not use it, and no later segment of its own partition lists it. The merge would have to be refused if a version or a preview had come since.
 That needs a new section, a bit for each term of the cluster, and a new condition in the catalog. A mistake erases a live term, and there was no time to test one. The three known issues of this kind stay.
+
+## The 33rd machine
+`scale-one-more-machine-moves-most-chunks` stays too. A placement in which sets split without moving their chunks is another placement, so the upgrade would move most chunks of each cluster of over 16 machines. Avoiding that needs the sets to be kept in the catalog. It was not tried.
