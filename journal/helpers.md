@@ -51,6 +51,18 @@ with `fast` builds of 21f3c8a3 and 443f3438 in turn, on a machine with a load of
 **The aim of 15% over the mean is missed here,** with 21% and 48%. The slowest node needs 50 s for a file, and the first helper is free after 115 and 43 s, and then needs 23. The buffers between client and node
 also hold a fifth of such a small file, so the next one is begun on the slow node 10 s early. Of a real file they hold 2%. The CPU of the two builds differed by up to 20% from noise alone, so the fall of the mean in the first two rows shows nothing.
 
+### On 48 machines
+c75df4cb had two files of 32 million rows for each machine, which is the share of 200 machines, and the hardest case for whole files. A file takes 11 to 21 s.
+
+| s | half; 90%; the last | files passed on | why the last was last |
+|---|--:|--:|---|
+| first load | 26; 33; 47 | 4 | It would have needed about 66 s, and passed on both its files. Its helpers waited 40% of their time, since it still staged one of those itself. |
+| night | 29; 36; 42 | 1 | It began its second file 2 s before the first node was idle, and that file was not sent twice. |
+
+- Passing on costs the slowest machine 25 ns a byte, against 100 to stage it. Staging's threads have since got a lower priority, so passing on comes first.
+- We had allowed a helped file 1.25 times the time and 2 s, and a wait of up to 4 s to claim the helper. For a file of 11 s that is all of the gain. Helped files took at most 1.1 times as long unless they waited, so it is now 1.2 times and 1 s,
+  and the wait is at most an eighth of the file's time. A new file also looked quick for its first seconds, while the buffers filled, and now begins with the speed of the last. These were not timed.
+
 ## The lead
 We had thought that the leading node had too much to do in all steps. With 100 local nodes and 10 million rows it had not: 0.5 s of CPU more than the others, a second to open them in turn, and under 0.5 s from the last chunk to the answer.
 On 48 real machines a night's saving took 2 s. The 68 s on 200 were [mended before](shared-steps.md).

@@ -21,9 +21,10 @@ use crate::pace::Pace;
 /// A file says nothing about a node's speed before it has so many rows.
 const ROWS_MIN: u64 = 20_000;
 /// A file that has been passed on takes so many times as long, and then so many seconds more.
-const PASSING_ON: (f64, f64) = (1.25, 2.0);
-/// A file that would gain nothing waits so long to claim a free node, and one that would take half the time half as long.
-const CLAIM_AFTER_MAX: Duration = Duration::from_secs(4);
+const PASSING_ON: (f64, f64) = (1.2, 1.0);
+/// A file that would gain nothing waits such a part of its time to claim a free node, and at most so many seconds. One that would end in half
+/// the time waits half as long.
+const CLAIM_AFTER_MAX: (f64, f64) = (0.125, 4.0);
 const CLAIM_LASTS: Duration = Duration::from_secs(5);
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 /// How long a sender waits for an answer, and how often the free nodes are gone through meanwhile.
@@ -148,7 +149,8 @@ impl Helping {
     fn next_free(&self, claim: &Claim, may_ask: impl Fn(&NodeId) -> bool) -> Option<NodeId> {
         let is_due = |&(since, speed): &(Instant, f64)| {
             let share = claim.share_at(speed);
-            share < 1.0 && since.elapsed() >= CLAIM_AFTER_MAX.mul_f64(share)
+            let seconds_max = (CLAIM_AFTER_MAX.0 * share * claim.seconds).min(CLAIM_AFTER_MAX.1);
+            share < 1.0 && since.elapsed().as_secs_f64() >= share * seconds_max
         };
         let due = self.free.iter().filter(|(node, it)| is_due(it) && may_ask(node));
         due.max_by(|one, other| one.1.1.total_cmp(&other.1.1)).map(|it| *it.0)
@@ -288,16 +290,16 @@ impl Uploads {
 #[test]
 fn a_free_node_goes_first_to_the_file_that_gains_most_and_only_if_it_has_room() {
     let claim = |seconds| Claim { rows: 8000, scratch_bytes: 100, seconds, speed: 1.0, ended_within: None };
-    let since = Instant::now() - CLAIM_AFTER_MAX / 4;
+    let since = Instant::now() - Duration::from_secs(1);
     let free = [(NodeId(1), (since, 1000.0)), (NodeId(2), (since, 100.0))].into();
     let helping = Helping { free, ..Helping::default() };
-    // It takes them 12 and 102 s.
+    // It takes them 10.6 and 97 s.
     assert_eq!(
-        [11.0, 50.0, 5000.0].map(|it| helping.next_free(&claim(it), |_| true)),
+        [10.0, 50.0, 5000.0].map(|it| helping.next_free(&claim(it), |_| true)),
         [None, Some(NodeId(1)), Some(NodeId(1))]
     );
     assert_eq!(
-        [100.0, 5000.0].map(|it| helping.next_free(&claim(it), |it| it.0 == 2)),
+        [95.0, 5000.0].map(|it| helping.next_free(&claim(it), |it| it.0 == 2)),
         [None, Some(NodeId(2))]
     );
     assert_eq!(

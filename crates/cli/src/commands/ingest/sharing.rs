@@ -152,12 +152,9 @@ impl Sharing<'_> {
                 let (flight, tell, send) = (Arc::new(flight), tell.clone(), &send);
                 line.waiting.retain(|it| *it != file);
                 line.helpers[file] += u8::from(flight.is_helped());
-                line.sending.push(Sending {
-                    file,
-                    flight: flight.clone(),
-                    read_bytes: 0,
-                    speed: Speed::default(),
-                });
+                // At first the buffers take it much faster than its node does.
+                let speed = if flight.is_helped() { Speed::default() } else { line.own_speed };
+                line.sending.push(Sending { file, flight: flight.clone(), read_bytes: 0, speed });
                 scope.spawn(move || {
                     let sent = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| send(file, &flight)));
                     let outcome = sent.unwrap_or_else(|_| Err(anyhow::anyhow!("a thread has panicked")));
@@ -208,7 +205,7 @@ impl Sharing<'_> {
     fn late(&self, bytes: u64, like: &Sending, seconds: f64, began: Instant) -> LateFile {
         let shrunk = like.flight.sent_bytes.load(Relaxed).max(1) as f64 / like.read_bytes.max(1) as f64;
         let (bytes, since) = ((bytes as f64 * shrunk) as u64, began.elapsed().as_secs());
-        LateFile { bytes, seconds: seconds as u64, since, parts: self.parts }
+        LateFile { bytes, seconds: seconds.round() as u64, since, parts: self.parts }
     }
 }
 
