@@ -73,6 +73,11 @@ The generator's nights of patches retire 18 to 46% less, and their processor tim
 
 While a chain's schema is too large for its table, any predicate may be transitive, and nothing is spared by age. That takes over 16,000 transitive properties, or a rule of the user's with as many rows.
 
+## How it is checked
+Random ontologies take twelve releases each, with cycles, cliques, restrictions, and edges that follow from types. They resume from any round, and every night is held against the reference. 700 such histories passed with the first version, and 900 others with the last.
+Six precautions were then taken out in turn. The 60 histories that always run caught three of them, and written cases catch the other three.
+On a node with a nearly full disk, a deletion that is otherwise a rebuild ran to its end, and gave the same fingerprint. That was tried by hand; the repository tests the engine's half.
+
 ## What is left
 - **A recursive flood still shifts.** On the recursive graph, a move that lost 1.5 million facts retired 20.8 million in 128 rounds, for 1.7 times the work of a rebuild. Most facts there have one older reason and many younger ones.
   When the first goes, all that was born after it goes too, and comes back. Those births then made the next move retire 15 million, where it took 280,000 after a rebuild.

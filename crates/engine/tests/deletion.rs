@@ -129,6 +129,22 @@ fn a_hierarchy_spares_nothing_for_a_class_that_goes_too() {
     }
 }
 
+#[test]
+fn a_path_of_edges_spares_no_pair_once_its_predicate_is_not_transitive() {
+    delete(":a :to :b . :b :to :c . :x a :A .", ":to a owl:TransitiveProperty . :A rdfs:subClassOf :B .")
+        .unwrap();
+}
+
+/// The two are one because each is a `:D`. Whichever represents them still inherits that.
+#[test]
+fn a_class_that_one_member_inherits_does_not_hold_its_clique_together() {
+    let key = ":key a owl:InverseFunctionalProperty . :D owl:onProperty :key ; owl:hasValue 1 .";
+    let edges = [":A rdfs:subClassOf :D .", ":B rdfs:subClassOf :D ."];
+    for lost in 0..2 {
+        delete(&format!("{key} :a a :A . :b a :B . {}", edges[1 - lost]), edges[lost]).unwrap();
+    }
+}
+
 /// Each partition merges in its own time. So the subject's may have forgotten that `:x a :A` was once direct, while the
 /// object's still has that entry, beneath a retirement that lacks the flag.
 #[test]
