@@ -70,4 +70,6 @@ The promise of three rounds stays, so a checkpoint cannot go by time: [that only
 | [A log for each member, and no commit](one-checkpoint.md) | It is still what would take the leader out of a thin round, and it changes recovery. |
 | A command with only the changed bundles | The whole list is 8 KB among 200, and is sent to eight nodes. |
 
+On 48 machines of one core, c75df4cb took 43 to 66 ms for a night's thin rounds of four exchanges, and no worker waited for a checkpoint. 21f3c8a3 had taken 100 to 200, but on other machines, and with four times the data.
+
 **Whether a thin round on 200 real machines now takes under 0.1 s has not been measured.** We expect 50 to 90 ms, of which the checkpoint's latency is the larger part.

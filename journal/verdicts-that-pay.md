@@ -27,5 +27,5 @@ Among 200, passing verdicts soon outweighed any copying, and then the next one e
 | No verdicts in thin rounds | A slow disk costs most there. |
 | Estimate what is left of the run | Nothing tells 40 rounds from 1,000. So it stays a rule of renting or buying, which loses at most as much again as the move costs. |
 
-`a_verdict_needs_a_node_that_still_holds_up_the_others` has a case for each fault. **None of this has run on real machines.**
+`a_verdict_needs_a_node_that_still_holds_up_the_others` has a case for each fault. On 48 machines, a first load and three nights at a quarter of the size brought no such verdict. **It has not met a truly slow machine there, nor 200.**
 A node that is slow in the last heavy round is still moved at its checkpoint, in vain. And the heirs' further partitions are not counted, for which the ratio of 2.5 has to allow.
