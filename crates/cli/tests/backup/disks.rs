@@ -79,10 +79,13 @@ fn a_fold_may_take_the_room_of_a_night_unless_the_old_chain_stays() {
     send(&cluster, RECORDS, 0);
     cluster.tessera(&["tag", "cited"]);
     (1..5).for_each(|night| send(&cluster, RECORDS, night));
-    // With the reserve, that is room for the rows but not for their comparison.
+    // Scratch files would count as room, so a restart ends them. Beside the reserve 6 MB are then left, and up to 5 more may be
+    // collected. The fold needs 3, and beside a night 13.
+    cluster.kill(0);
     let ballast = cluster.data(0).join("ballast");
     let disk = rustix::fs::statvfs(cluster.data(0)).unwrap();
-    fs::write(ballast, vec![1; (disk.f_bavail * disk.f_frsize) as usize - (11 << 20)]).unwrap();
+    fs::write(ballast, vec![1; (disk.f_bavail * disk.f_frsize) as usize - (9 << 20)]).unwrap();
+    cluster.start_all();
     cluster.tessera(&["admin", "keep-versions", "3"]);
     wait_until("the fold is put off", || cluster.log(0).contains("lack the room to write a release whole"));
     assert!(!is_folded(&cluster, 1));
