@@ -94,3 +94,18 @@ fn idle_nodes_pick_for_a_slow_one_which_does_without_those_that_stall() {
         (0..3).any(|node| site.log(node).contains("release-while-helping: Sleep(600s)"))
     }));
 }
+
+#[test]
+fn all_files_of_a_release_get_one_key_although_the_lasting_one_changes_meanwhile() {
+    let site = Site::start(3);
+    site.send_dump(0, "");
+    site.send_dump(1, "--id whole --again");
+    // Node 0 now has a key for the release, and no file.
+    assert_eq!(site.stage(0, ("night", "a"), "no triple\n"), 400);
+    site.ok("withdraw whole", "");
+    for (node, file, numbers) in [(2, "b", 0..750), (0, "a", 750..1500)] {
+        let rows = String::from_iter(numbers.map(|it| format!("<x:{it}> <x:is> <x:here> .\n")));
+        assert_eq!(site.stage(node, ("night", file), &rows), 202);
+    }
+    assert_eq!(site.save_list(1, "night", "a\nb\n"), 201);
+}

@@ -200,7 +200,7 @@ impl Comparison {
         let count = (head_rows.div_ceil(ROWS_FOR_A_NODE) as usize).max(1);
         if let Some(own) = &self.own_file {
             let others = if count > 1 {
-                uploads.look(&catalog, &self.name, About::Keys).await
+                uploads.look(&catalog, &self.name, About::Keys(None)).await
             } else {
                 BTreeMap::new()
             };

@@ -59,8 +59,8 @@ impl Located {
 /// What a node is asked, or told, about a release.
 #[derive(Serialize, Deserialize)]
 pub(super) enum About {
-    /// Only the keys of its files, and whether it can help.
-    Keys,
+    /// Only the keys of its files, and whether it can help. The first key that is proposed to it becomes its choice.
+    Keys(Option<Key>),
     /// Those with these names, or all.
     Files(Option<BTreeSet<String>>),
     /// The lists of the senders with these numbers.
@@ -83,7 +83,7 @@ struct Look {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Holding {
-    own_key: Key,
+    choice: Option<Key>,
     /// How many of all its files have each.
     keys: BTreeMap<Key, usize>,
     pub can_help: bool,
@@ -112,24 +112,24 @@ pub(super) fn serve(uploads: &Arc<Uploads>) {
     });
 }
 
-/// That of most files. Before there are any, all who ask take the `lasting` one, or else that of the first node.
-fn common_key(holdings: &BTreeMap<NodeId, Holding>, lasting: Option<Key>) -> Option<Key> {
+/// That of most files. Before there are any, all who ask take the first node's choice, since what they would propose may change meanwhile.
+fn common_key(holdings: &BTreeMap<NodeId, Holding>) -> Option<Key> {
     let mut counts = BTreeMap::<_, usize>::new();
     holdings
         .values()
         .flat_map(|it| &it.keys)
         .for_each(|(key, count)| *counts.entry(*key).or_default() += count);
     let most = counts.into_iter().max_by_key(|it| it.1);
-    most.map(|it| it.0).or(lasting).or(holdings.values().next().map(|it| it.own_key))
+    most.map(|it| it.0).or(holdings.values().next().and_then(|it| it.choice))
 }
 
 impl Uploads {
     async fn holding(&self, Look { name, needs_rows, about }: Look) -> Result<Holding, Error> {
         let (mut files, mut senders, mut keys) =
             (Vec::<(String, Arc<File>)>::new(), Vec::new(), BTreeMap::new());
-        self.staged.with(&name, |release| {
+        let choice = self.staged.with(&name, |release| {
             match about {
-                About::Keys => {}
+                About::Keys(proposed) => release.choice = release.choice.or(proposed),
                 About::Files(names) => {
                     let wanted =
                         release.files.iter().filter(|it| names.as_ref().is_none_or(|all| all.contains(it.0)));
@@ -152,6 +152,7 @@ impl Uploads {
                 }
             }
             release.files.values().for_each(|it| *keys.entry(it.key).or_default() += 1);
+            release.choice
         });
         if needs_rows && !files.is_empty() {
             let catalog = self.node.catalog().await?;
@@ -166,7 +167,7 @@ impl Uploads {
         let has_room = self.node.files.store.room_bytes().is_ok_and(|it| it > 0);
         let can_help = has_room && self.check_may_take(&name).is_ok();
         let speed = self.staged.helping.lock().speed().filter(|_| can_help);
-        Ok(Holding { own_key: self.staged.key_for(&name), keys, can_help, speed, files, senders })
+        Ok(Holding { choice, keys, can_help, speed, files, senders })
     }
 
     /// What each of the `nodes` has that answers.
@@ -212,9 +213,8 @@ impl Uploads {
         if let Some(key) = name.saved_key(catalog).or_else(|| self.staged.with(name, |it| it.key)) {
             return key;
         }
-        let lasting = self.lasting_key(name).await;
-        let key = common_key(&self.look(catalog, name, About::Keys).await, lasting)
-            .unwrap_or(self.staged.key_for(name));
+        let own = self.lasting_key(name).await.unwrap_or(self.staged.key_for(name));
+        let key = common_key(&self.look(catalog, name, About::Keys(Some(own))).await).unwrap_or(own);
         self.staged.with(name, |it| *it.key.insert(key))
     }
 
@@ -256,7 +256,7 @@ pub(super) fn find(
     if missing.len() < wanted.len() {
         return Err(Error::bad_input("two files of the release have the same name"));
     }
-    let key = saved_key.or_else(|| common_key(holdings, None)).unwrap_or_default();
+    let key = saved_key.or_else(|| common_key(holdings)).unwrap_or_default();
     let mut copies = HashMap::<_, Vec<_>>::new();
     for (node, holding) in holdings {
         for (file, held) in holding.files.iter().filter(|it| it.1.key == key) {

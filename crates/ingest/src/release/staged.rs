@@ -51,6 +51,8 @@ pub(super) struct Release {
     pub began: Instant,
     /// The key that the nodes had in common when a file last needed one.
     pub key: Option<Key>,
+    /// The first that any node has proposed.
+    pub choice: Option<Key>,
     /// When this node has found that it cannot compare it.
     pub left: Option<(Instant, Lack)>,
     pub files: HashMap<String, Arc<File>>,
@@ -180,6 +182,7 @@ impl Staged {
             used: Instant::now(),
             began: Instant::now(),
             key: None,
+            choice: None,
             left: None,
             files: HashMap::new(),
             senders: BTreeMap::new(),
