@@ -34,6 +34,9 @@ An entry is stored in 14 bytes for 24, a shape in 19 for 24, and a root in one f
 A release takes the key on the record of the one before. The hashes are a keyed function that no sender sees, so the chance of a miss is the same for each night: under one in 10^10, if all of 12 billion rows change.
 But a miss would now stay until its subject changes again. So a key has the day on which it was drawn in two of its bytes, and lasts 30 days. That needs no new record, and holds through folds and restores. `--again` draws a new one at once.
 
+A release's record has its key and the sum of its rows' hashes, and outlives a purge. An independent test pointed out that the difference of two nights' sums would then confirm a guess at the few rows of an erased person that had changed.
+So each release scrambles the hashes by its id before it adds them. Three more bytes of the key say so, since the sums that 0.6 has recorded must still be recognised. That leaves 88 secret bits.
+
 Whoever has a backup has that key, and could make a change that goes unnoticed for the rest of the month. They would also have to be the publisher, who could as well leave the change out.
 
 | not built | why |

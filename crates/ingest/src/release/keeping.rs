@@ -15,12 +15,15 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Chunk, FileId};
 use tessera_difference::{Age, Mark, Sums};
 use tessera_node::now_ms;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Name;
 use super::staged::{Key, discard};
 use crate::Uploads;
 
 const KEY_DAYS: i16 = 30;
+/// Follows the day in a key that may last. Release 0.6 drew all bytes by chance.
+const LASTING: [u8; 3] = *b"kpt";
 const DAY_MS: u64 = 86_400_000;
 /// Each has an open file or two. Beyond these the smallest go.
 const KEPT_MAX: usize = 256;
@@ -73,13 +76,22 @@ pub(super) fn dated(random: Key) -> Key {
 fn dated_at(mut key: Key, time_ms: u64) -> Key {
     let offset_ms = u64::from_le_bytes(*key.last_chunk().expect("it has 16")) % DAY_MS;
     key[..2].copy_from_slice(&(((time_ms + offset_ms) / DAY_MS) as u16).to_le_bytes());
+    key[2..5].copy_from_slice(&LASTING);
     key
+}
+
+/// What the hashes of some `rows` add to the sum on the record of the release with this `id`. Records outlive purges, and the difference of two plain
+/// sums under one `key` would confirm a guess at the few rows that a night has changed. So each release scrambles them in its own way.
+pub(super) fn sum_for_record(rows: &[u64], id: &str, key: Key) -> u64 {
+    let seed = (key[2..5] == LASTING).then(|| xxh3_64(id.as_bytes()));
+    let scrambled = |row: &u64| seed.map_or(*row, |seed| xxh3_64_with_seed(&row.to_le_bytes(), seed));
+    rows.iter().map(scrambled).fold(0, u64::wrapping_add)
 }
 
 fn lasts_until(key: Key, time_ms: u64) -> bool {
     let day = |key: Key| i16::from_le_bytes([key[0], key[1]]);
     // The clocks may differ.
-    (-1..KEY_DAYS).contains(&day(dated_at(key, time_ms)).wrapping_sub(day(key)))
+    key[2..5] == LASTING && (-1..KEY_DAYS).contains(&day(dated_at(key, time_ms)).wrapping_sub(day(key)))
 }
 
 impl KeptSums {
@@ -209,4 +221,13 @@ fn a_key_lasts_for_a_month() {
             .map(|days| lasts_until(key, time_ms.wrapping_add_signed(days * DAY_MS as i64)));
         assert_eq!(lasts, [false, true, true, true, false, false]);
     }
+}
+
+#[test]
+fn two_releases_under_one_key_do_not_give_away_their_difference_and_an_old_one_keeps_its_sum() {
+    let (key, old_key) = (dated([1; 16]), [1; 16]);
+    let change =
+        |key| sum_for_record(&[5, 6, 7], "second", key).wrapping_sub(sum_for_record(&[5, 6], "first", key));
+    assert!([7, sum_for_record(&[7], "second", key)].iter().all(|it| *it != change(key)));
+    assert_eq!(change(old_key), 7);
 }

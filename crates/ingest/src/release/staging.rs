@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 
 use super::Name;
 use super::helping::Progress;
+use super::keeping::sum_for_record;
 use super::locating::About;
 use super::room::{memory_bytes, on_own_thread};
 use super::staged::{File, Rows, Sent};
@@ -42,6 +43,7 @@ pub(super) struct Screen {
 /// A file that is coming in.
 struct Intake {
     name: Name,
+    key: [u8; 16],
     hasher: Hasher,
     content: Content,
     /// There is no part if the release is saved already, so that it is only hashed.
@@ -68,7 +70,7 @@ impl Intake {
         failpoint("release-after-piece");
         let (rows, (part, sent, distinct)) =
             (as_sent.as_ref().unwrap_or(&hashed.rows), &mut *self.so_far.lock());
-        sent.add(Sent { rows: rows.len() as u64, sum: rows.iter().fold(0, |sum, it| sum.wrapping_add(*it)) });
+        sent.add(Sent { rows: rows.len() as u64, sum: sum_for_record(rows, &self.name.id, self.key) });
         distinct.add(rows);
         self.progress.iter().for_each(|it| it.rows.store(sent.rows, Relaxed));
         let Some(part) = part.as_mut().filter(|_| is_kept) else { return Ok(()) };
@@ -149,7 +151,8 @@ impl Uploads {
         }
         let part = has_part.then(|| Part::new(&self.node.config.data, memory_bytes(&self.node)));
         let so_far = Mutex::new((part, Sent::default(), Distinct::default()));
-        let intake = Arc::new(Intake { name, hasher: Hasher::new(key), content, so_far, has_part, progress });
+        let intake =
+            Arc::new(Intake { name, key, hasher: Hasher::new(key), content, so_far, has_part, progress });
         self.take_pieces(&intake, pieces).await?;
 
         let (core, (part, sent, distinct)) =
