@@ -82,6 +82,7 @@ Of a night's staging on the real machines, parsing has 22%, unpacking 12%, copyi
 
 ## What it costs
 A sender's files may now lie on nodes that it has not named, so the loss of one node can cost the parts of several senders. A bad line in a file that was passed on is reported only once its own node has read it too.
+A token that is confined to datasets gets no helper: the answers depend on the last large file, which may be another's. It had one at first, until the test of twin clusters asked about the route.
 A request that is passed on is in the audit logs of both nodes. A helper keeps one copy of its files' chunks, up to five thirds of an even share.
 
 ## A patch to a source of 1,000 long graph names

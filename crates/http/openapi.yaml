@@ -286,7 +286,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /uploads/helper:
     get:
-      x-confined: [graphs, datasets]
+      x-confined: [graphs]
       summary: An idle node that would stage a file of a release sooner than this one
       description: It waits up to two seconds for one, which then keeps itself free for five.
       security: [token: [write]]

@@ -56,7 +56,7 @@ impl Door {
             | ("DELETE", ["corrections", _])
             | ("POST", ["runs"])
             | ("DELETE", ["queries", _])
-            | ("GET", ["obo-iris"] | ["uploads", "helper"]) => Shows::Own,
+            | ("GET", ["obo-iris"]) => Shows::Own,
             (
                 "GET",
                 ["store" | "prefixes" | "graphs" | "explain"]
@@ -65,7 +65,10 @@ impl Door {
             )
             | ("POST", ["versions", _, "verify"])
             | ("GET" | "POST", ["sparql" | "validation"]) => Shows::Dataset,
-            ("GET", ["metrics" | "tags" | "lost-tags" | "redacted-tags" | "drafts"])
+            (
+                "GET",
+                ["metrics" | "tags" | "lost-tags" | "redacted-tags" | "drafts"] | ["uploads", "helper"],
+            )
             | ("GET" | "PUT" | "DELETE", ["drafts", _])
             | ("POST" | "DELETE", ["drafts", _, "publish"]) => Shows::Everything,
             _ => Shows::Unlisted,

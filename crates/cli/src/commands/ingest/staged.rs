@@ -49,7 +49,9 @@ impl Ingest {
         }
         let nodes = client.status().map(|it| it.nodes).unwrap_or_default();
         let each = nodes.iter().map(|it| it.workers).min().unwrap_or(1).div_ceil(WORKERS_FOR_A_FILE).max(1);
-        Sharing { client, own_max: own_max.min(named * each), helped_max: own_max.max(nodes.len()), parts }
+        // A token that is confined to datasets is told of no nodes, and so of no helpers.
+        let helped_max = if nodes.is_empty() { 0 } else { own_max.max(nodes.len()) };
+        Sharing { client, own_max: own_max.min(named * each), helped_max, parts }
     }
 
     /// Gives the acknowledgement, or else the other senders that the release waits for.
