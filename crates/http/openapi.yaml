@@ -1208,7 +1208,9 @@ paths:
     post:
       summary: Accept these terms and their records again
       security: [token: [admin]]
-      parameters: [$ref: "#/components/parameters/Turn"]
+      parameters:
+        - $ref: "#/components/parameters/Turn"
+        - { name: waiting, in: query, schema: { type: boolean, default: false }, description: "Lift no block, and only drop the records that still wait for one." }
       requestBody:
         required: true
         description: Terms as N-Triples writes them.

@@ -17,4 +17,6 @@ After a crash at that point, every night would have been refused until the comma
 
 Records that somebody shares now go in before the others, since for a moment they were blocked and not yet settled.
 
+That fix had [a bug of its own](erase-interrupted-leaves-claim-on-anothers-record.md).
+
 **Test.** `a_release_between_two_requests_of_an_erasure_passes` in `cli/tests/runs/erase_unsettled.rs`, and `records_wait_for_their_owner_whichever_key_each_has_drawn` in `ingest/src/filter/changes.rs`.

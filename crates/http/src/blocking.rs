@@ -39,6 +39,12 @@ struct BlockOptions {
 }
 
 #[derive(Deserialize)]
+struct UnblockOptions {
+    #[serde(default)]
+    waiting: bool,
+}
+
+#[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Unclear {
     Keep,
@@ -80,10 +86,15 @@ async fn block(
 
 async fn unblock(
     Extension(uploads): Extension<Arc<Uploads>>,
+    Query(UnblockOptions { waiting }): Query<UnblockOptions>,
     Json(terms): Json<Vec<String>>,
 ) -> Result<Json<usize>, Problem> {
     let terms = terms.iter().map(|term| canonical(term)).collect::<Result<Vec<_>, _>>()?;
-    change(&uploads, move |filter| filter.removing(&terms)).await
+    change(
+        &uploads,
+        move |filter| if waiting { filter.without_waiting(&terms) } else { filter.removing(&terms) },
+    )
+    .await
 }
 
 async fn note_repeated(Extension(uploads): Extension<Arc<Uploads>>) -> Result<Json<()>, Problem> {

@@ -15,7 +15,7 @@ use anyhow::ensure;
 use tessera_api::{Mentions, TagsInPurge};
 use tessera_client::Client;
 
-use super::erase_filter::{Terms, change_block};
+use super::erase_filter::{Terms, change_block, drop_waiting_records};
 use super::erase_requests::{Asking, Earlier, Unclear, fits_a_request, mentions};
 use super::erase_search::{Found, Past, search};
 use super::erase_waves::Waves;
@@ -99,6 +99,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     }
 
     let (terms, too_long): (Vec<_>, _) = terms.into_iter().partition(fits_a_request);
+    drop_waiting_records(&client, &terms)?;
     waves.for_each(|wave| wave.block_records(&client, args.unclear))?;
     tessera_failpoints::failpoint("erase-before-block");
     change_block(&client, "block", (args.unclear, true), &terms)?;

@@ -65,6 +65,14 @@ pub fn block(BlockArgs { terms, undo, unclear, connection }: BlockArgs) -> anyho
     print(format!("{} terms are blocked", count(blocked)))
 }
 
+/// Drops what an erasure of these `terms` has sent, if that has ended before it blocked them.
+pub fn drop_waiting_records(client: &Client, terms: &[String]) -> anyhow::Result<()> {
+    let send = |terms| {
+        client.call(Method::POST, &["admin", "unblock"], |it| it.query(&[("waiting", true)]).json(terms))
+    };
+    Ok(portions(terms).try_for_each(|it| send(it).map(|_: u64| ()))?)
+}
+
 /// Puts some `records` into the filter, each after its owner. They hold from when that is blocked.
 pub fn block_records(client: &Client, are_settled: bool, records: &[[String; 2]]) -> anyhow::Result<()> {
     let options = [("erased", are_settled), ("wait", true)];

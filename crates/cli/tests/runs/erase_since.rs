@@ -163,3 +163,29 @@ fn a_record_that_was_moved_to_the_person_stays_out_after_a_night_before_the_purg
     night(3);
     assert!(!has(&cluster, "canary"));
 }
+
+#[test]
+fn a_record_that_was_moved_to_the_person_stays_out_after_a_gap() {
+    for purges_late in [false, true] {
+        let cluster = Cluster::start(TESSERA, 1);
+        cluster.tessera(&["admin", "owns", "<x:has>"]);
+        let night = |night: u32, record: &str| {
+            let rows = format!("{record} :ben :age 1 . :ann :age 2 . :night :is {night} .");
+            release(&cluster, &format!("{night}?graph=x:lab"), &rows);
+            cluster.tessera(&["run"]);
+        };
+        let record = ":ann :has [ :says 'canary' ] .";
+        night(1, record);
+        cluster.tessera(&["update", "WITH <x:lab> DELETE { <x:ann> <x:has> ?r } INSERT { <x:ben> <x:has> ?r } WHERE { <x:ann> <x:has> ?r }"]);
+        if purges_late {
+            assert_ends(&cluster, &["--no-purge", "<x:ben>"], 0, "deleted");
+            night(2, "");
+            cluster.tessera(&["admin", "purge"]);
+        } else {
+            night(2, "");
+            assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased");
+        }
+        night(3, record);
+        assert!(!has(&cluster, "canary"));
+    }
+}

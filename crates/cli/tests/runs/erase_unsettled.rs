@@ -215,15 +215,10 @@ fn a_release_between_two_requests_of_an_erasure_passes() {
         None
     );
     assert_eq!(release(&cluster, "2?graph=x:ward", &format!("{text} :night :is 2 .")), "");
-    // Only the filter still says whose the visit is.
-    for night in 3..6 {
-        release(
-            &cluster,
-            &format!("{night}?graph=x:ward&tenth=false"),
-            &format!(":ben :age {night} . :visit :says 'canary' . :a :b :c ."),
-        );
-        cluster.tessera(&["run"]);
-    }
-    assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased");
-    assert!(!has(&cluster, "canary"));
+    // What the first try has found has kept nothing out, and no longer holds.
+    let moved = text.replace(":patient :ben", ":patient :ann");
+    release(&cluster, "3?graph=x:ward", &moved);
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:ben>"], 0, "erased");
+    release(&cluster, "4?graph=x:ward", &format!("{moved} :night :is 4 ."));
+    assert!(has(&cluster, "canary") && !has(&cluster, "x:ben"));
 }

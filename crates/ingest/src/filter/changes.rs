@@ -57,6 +57,9 @@ impl Filter {
                 (scope.graphs, scope.spares_protected) = (None, false);
             }
         });
+        if !marks.contains(Marks::ERASED) {
+            changes.extend(self.without_waiting(terms));
+        }
         // Two first erasures may each have drawn a key.
         let (mut hashed, mut all) = (Hashed(terms, BTreeMap::new()), Vec::new());
         let waiting = self.lists.iter().filter_map(|it| List::of(it)).filter(|it| it.waits && it.key != key);
@@ -81,6 +84,22 @@ impl Filter {
         }
         changes.extend(all.iter().filter_map(List::added));
         changes
+    }
+
+    /// Those that drop the lists which still wait for the block of any of these `terms`. Such a list has kept nothing out, so its records
+    /// may be somebody else's by now.
+    pub fn without_waiting(&self, terms: &[String]) -> Vec<Change> {
+        let mut terms = Hashed(terms, BTreeMap::new());
+        let waiting = self.lists.iter().filter_map(|setting| {
+            let list = List::of(setting)?;
+            let owner = *terms.under(list.key).get(&list.owner()?)?;
+            self.still_waits(&list, owner).then(|| (setting.name.clone(), None))
+        });
+        waiting.collect()
+    }
+
+    fn still_waits(&self, list: &List, owner: &str) -> bool {
+        list.waits && !self.marks(owner.as_bytes()).contains(Marks::BLOCKED)
     }
 
     /// Those that lift the block of any of these `terms`, and of their records. No path goes on from them any more.
@@ -122,6 +141,9 @@ impl Filter {
         let lists = self.lists.iter().filter_map(|setting| {
             let (scope, list) = (Scope::of(setting).unwrap_or_default(), List::of(setting)?);
             let owner = (*owners.under(list.key).get(&list.owner()?)?).clone();
+            if self.still_waits(&list, &owner) {
+                return None;
+            }
             let (name, value) = List { scope: None, waits: false, ..list }.added()?;
             Some((owner, Setting { name, value, ..Setting::clone(setting) }.into(), scope))
         });
@@ -194,7 +216,8 @@ fn records_wait_for_their_owner_whichever_key_each_has_drawn() {
     for owner in owners {
         let record = format!("of-{owner}");
         assert_eq!(filter.marks(record.as_bytes()), Marks::empty());
-        filter = filter.after(filter.adding(&[owner], Marks::BLOCKED, (&BTreeMap::new(), false)));
+        filter =
+            filter.after(filter.adding(&[owner], Marks::BLOCKED | Marks::ERASED, (&BTreeMap::new(), false)));
         assert_eq!(filter.marks(record.as_bytes()), Marks::RECORD);
     }
 }

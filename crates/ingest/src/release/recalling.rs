@@ -75,7 +75,9 @@ impl Recall {
         }
         let sieve = state.content.sieve.clone();
         let settle = move || {
-            let sift = |rows| sifted(sieve.as_deref(), rows).map_err(io::Error::other);
+            let mut in_head = Labels::default();
+            read[1].iter().for_each(|it| in_head.merge(Labels::of(it)));
+            let sift = |rows| sifted(sieve.as_deref(), rows, &in_head).map_err(io::Error::other);
             let Settled { came, went, mut conflicts } =
                 self.memory.settle([&read[0], &read[1]], cut, sift)?;
             conflicts.retain(|id, is| *is != self.conflicts.contains(id));
@@ -96,9 +98,9 @@ impl Recall {
 }
 
 /// Under their old labels, masks and the filter may know some `rows`.
-fn sifted(sieve: Option<&Sieve>, rows: Chunk) -> Result<Chunk, Error> {
+fn sifted(sieve: Option<&Sieve>, rows: Chunk, in_head: &Labels) -> Result<Chunk, Error> {
     match sieve {
-        Some(sieve) => sieve.sift_relabelled(rows),
+        Some(sieve) => sieve.sift_relabelled(rows, in_head),
         None => Ok(rows),
     }
 }

@@ -180,21 +180,26 @@ impl Sieve {
     }
 
     /// What is left of some whole structures, under their old labels. Those that have not been judged under these are now.
-    pub fn sift_relabelled(&self, rows: Chunk) -> Result<Chunk, Error> {
+    ///
+    /// An erased label that is still `in_head` stays there beneath its masks, since a purge must remember that structure whole.
+    pub fn sift_relabelled(&self, rows: Chunk, in_head: &Labels) -> Result<Chunk, Error> {
         let graphs = Vec::from_iter(rows.changes().map(|it| rows.graph_iri(it.1).into_owned()));
         let rows = self.without_masked(&rows).unwrap_or(rows);
-        let (mut judged, mut others) = (Labels::default(), ChunkBuilder::default());
+        let mut judged = Labels::default();
         self.recognised.lock().iter().for_each(|it| judged.merge(Labels::of(it)));
-        let is_judged =
-            |at: usize| rows.triples[at].iter().any(|it| judged.has(rows.terms.get(*it as usize)));
-        others.append(&rows, |at, _| !is_judged(at));
-        // The erased labels of any other stay in the head beneath their masks, since a purge must remember that structure whole.
-        let plain = View { has_labels: false, ..self.view.clone() };
-        let going = going_in(&others.finish(), &plain.within(graphs.iter().map(String::as_str)));
-        let by_labels = self.view.sight(&rows).0.into_iter().filter(|it| is_judged(it.0));
-        let stopped = BTreeSet::from_iter(plain.sight(&rows).0.into_iter().chain(by_labels).map(|it| it.0));
+        let terms = |at: usize| rows.triples[at].into_iter().map(|it| rows.terms.get(it as usize));
+        let is_judged = |at| terms(at).any(|it| judged.has(it));
+        let is_spared = |at| !is_judged(at) && terms(at).all(|it| !it.starts_with(b"_:") || in_head.has(it));
+        let (plain, mut stopped) = (View { has_labels: false, ..self.view.clone() }, BTreeSet::new());
+        let goings = [(&plain, true), (&self.view, false)].map(|(view, spares)| {
+            stopped
+                .extend(view.sight(&rows).0.into_iter().map(|it| it.0).filter(|it| is_spared(*it) == spares));
+            let mut others = ChunkBuilder::default();
+            others.append(&rows, |at, _| !is_judged(at) && (spares || !is_spared(at)));
+            going_in(&others.finish(), &view.within(graphs.iter().map(String::as_str)))
+        });
         let left = self.without(&rows, stopped.into_iter()).unwrap_or(rows);
-        Ok(self.pass(&Pass::Remove(going), &left)?.unwrap_or(left))
+        goings.into_iter().try_fold(left, |left, it| Ok(self.pass(&Pass::Remove(it), &left)?.unwrap_or(left)))
     }
 
     /// What to make of a deep `pass` over a `part`.
