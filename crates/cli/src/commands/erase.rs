@@ -67,6 +67,16 @@ fn tagged_versions(client: &Client, args: &Args) -> anyhow::Result<BTreeSet<u64>
     Ok(client.tags()?.into_values().filter(|it| *it > 0 && !args.drop_tags).collect())
 }
 
+/// The records come into force with the `terms`, all at once.
+fn block(client: &Client, waves: &Waves, terms: &[String], unclear: Option<Unclear>) -> anyhow::Result<()> {
+    drop_waiting_records(client, terms)?;
+    waves.for_each(|wave| wave.block_records(client, unclear))?;
+    tessera_failpoints::failpoint("erase-before-block");
+    change_block(client, "block", (unclear, true), terms)?;
+    tessera_failpoints::failpoint("erase-after-block");
+    Ok(())
+}
+
 fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     let client = args.connection.client()?;
     let mut tags = tagged_versions(&client, args)?;
@@ -99,11 +109,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     }
 
     let (terms, too_long): (Vec<_>, _) = terms.into_iter().partition(fits_a_request);
-    drop_waiting_records(&client, &terms)?;
-    waves.for_each(|wave| wave.block_records(&client, args.unclear))?;
-    tessera_failpoints::failpoint("erase-before-block");
-    change_block(&client, "block", (args.unclear, true), &terms)?;
-    tessera_failpoints::failpoint("erase-after-block");
+    block(&client, &waves, &terms, args.unclear)?;
     let (version, mut has_more) =
         (super::run::publish(&client, false, &Progress::start(), |_| {})?.version, false);
     waves.for_each(|wave| {
