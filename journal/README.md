@@ -233,6 +233,18 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Every rule that pairs terms is on trial](every-pairing-rule-on-trial.md)
 - [What tessera promises](promises-by-number.md)
 - [The promises of tessera 0.6 (197bf4c5), held against new records](promises-under-operators-tasks.md)
+- [A night of dumps in 400 seconds](a-night-in-400-seconds.md)
+- [Kept sums: a comparison that does not read the head](kept-sums.md)
+- [Nobody waits for the slowest sender](helpers.md)
+- [Stores that fit their disks](smaller-stores.md)
+- [A class that moves costs the superclasses that it loses](moved-classes.md)
+- [Where the run of an ordinary night goes](an-ordinary-run.md)
+- [The tail of a night's run](tail-of-a-run.md)
+- [Thin rounds on many machines](exchanges-along-a-tree.md)
+- [A verdict of "too slow" that is true, and pays](verdicts-that-pay.md)
+- [Questions about all files, without going through them](counting-by-holders.md)
+- [Small queries beside a night: four lanes, and three priorities](four-lanes.md)
+- [Judging rows as they hold](judging-rows-as-they-hold.md)
 
 ## A night that costs what has changed
 - [Where the time goes, on 48 machines](where-the-time-goes.md)

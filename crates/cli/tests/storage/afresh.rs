@@ -1,7 +1,5 @@
 //! Nodes that keep running while the cluster goes on without some of what they have seen.
 
-use std::path::Path;
-
 use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
 
 use crate::catalog::{assert_says, copy_folder, salvage, salvaged, stop_all};
@@ -26,6 +24,12 @@ fn subjects(cluster: &Cluster, node: usize, version: u64) -> String {
     answer.json()["results"]["bindings"].to_string()
 }
 
+/// A zombie has one too. A thread that has been given the same `id` since has another.
+fn start_time(id: u32) -> Option<String> {
+    let stat = std::fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
+    stat.rsplit(')').next()?.split_whitespace().nth(19).map(str::to_owned)
+}
+
 #[test]
 fn nodes_that_were_paused_on_the_lost_side_forget_its_version_and_take_part_in_runs() {
     let mut cluster = Cluster::start(TESSERA, 3);
@@ -44,6 +48,7 @@ fn nodes_that_were_paused_on_the_lost_side_forget_its_version_and_take_part_in_r
 
     (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
     let children = Vec::from_iter((1..3).flat_map(|node| cluster.family(node).split_off(1)));
+    let children = Vec::from_iter(children.iter().filter_map(|it| Some((it.id, start_time(it.id)?))));
     cluster.kill(0);
     copy_folder(&old, &cluster.data(0));
     cluster.start_node(0, &[]);
@@ -55,7 +60,7 @@ fn nodes_that_were_paused_on_the_lost_side_forget_its_version_and_take_part_in_r
         (0..3).all(|node| cluster.get(node, "/readyz").text.contains("batch lost"))
     });
     wait_until("their former children are gone", || {
-        children.iter().all(|child| !Path::new(&format!("/proc/{}", child.id)).exists())
+        children.iter().all(|(id, started)| start_time(*id).as_ref() != Some(started))
     });
     assert_says(salvage(&cluster, &[2], &["--partial"]), true, "");
     let mut restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "2"]).spawn().unwrap();
