@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tessera_testkit::cluster::Cluster;
+use tessera_testkit::cluster::{Cluster, wait_until};
 
 use super::TESSERA;
 use super::erase::{assert_ends, erase, save};
@@ -274,7 +274,12 @@ fn nobody_is_called_erased_while_a_correction_has_outlived_its_record() {
         cluster.tessera(&["run"]);
     }
 
-    // No kept version has the links any more. The second time, a purge has taken what the corrections deleted.
+    // The refused erasure has read the last version with the links, which stays until that hold has ended.
+    wait_until("only the last three versions are kept", || {
+        let found = cluster.send(0, "POST", "/admin/mentions", "application/json", r#"["<x:ben>"]"#).json();
+        found["earlier"].as_array().unwrap().len() == 2
+    });
+    // The second time, a purge has taken what the corrections deleted.
     for _ in 0..2 {
         let output = erase(&cluster, &["--grace", "0s", "<x:ben>"]).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
