@@ -10,7 +10,7 @@
 
 ## Method
 `benchmarks/trial.py --seed 53` with a release build of e0b35b16, on virtual machines of one core, 4 GiB and 24 GB of free disk. The generated files lay on a second disk. Each figure is from one run.
-The host took about a tenth of each core, and the tunnel that carries the network another sixth during a run. [BENCHMARKS.md](../BENCHMARKS.md#the-whole-graph-on-48-cores) has the totals.
+The host took about a tenth of each core, and the tunnel that carries the network another sixth during a run. [A later entry](a-night-in-400-seconds.md) has the figures of 0.7.
 
 ## The first run ends
 It took 1,377 s, of which the release was 426, and all 19 answers were right. The round that had never ended took 100 s.

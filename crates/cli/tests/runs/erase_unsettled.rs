@@ -206,7 +206,8 @@ fn a_release_between_two_requests_of_an_erasure_passes() {
     let cluster = Cluster::start(TESSERA, 1);
     cluster.tessera(&["admin", "owns", "^<x:patient>"]);
     let text = format!(
-        "{OWL} :number a owl:InverseFunctionalProperty . :ben :number 7 . :visit :patient :ben ; :says 'canary' . :a :b :c ."
+        "{OWL} :number a owl:InverseFunctionalProperty . :ben :number 7 . :visit :patient :ben ; :says 'canary' . \
+         :stay :patient :ben ; :says 'his' . :a :b :c ."
     );
     release(&cluster, "1?graph=x:ward", &text);
     let mut stopped = erase(&cluster, &["<x:ben>"]);
@@ -216,9 +217,11 @@ fn a_release_between_two_requests_of_an_erasure_passes() {
     );
     assert_eq!(release(&cluster, "2?graph=x:ward", &format!("{text} :night :is 2 .")), "");
     // What the first try has found has kept nothing out, and no longer holds.
-    let moved = text.replace(":patient :ben", ":patient :ann");
+    let moved = text.replace(":visit :patient :ben", ":visit :patient :ann");
     release(&cluster, "3?graph=x:ward", &moved);
     assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:ben>"], 0, "erased");
+    let left = || ["canary", "x:ben", "x:stay"].map(|it| has(&cluster, it));
+    assert_eq!(left(), [true, false, false]);
     release(&cluster, "4?graph=x:ward", &format!("{moved} :night :is 4 ."));
-    assert!(has(&cluster, "canary") && !has(&cluster, "x:ben"));
+    assert_eq!(left(), [true, false, false]);
 }
