@@ -19,7 +19,7 @@ In a run, the three times are how long machines were busy, added up over its rou
 |---|--:|--:|--:|--:|--:|
 | the first load | 1,377; 1,549 | 1,343 | 1,038 (c0592c01) | 1,078 | |
 | calm nights | 600, 665, 689 | 590 | 345, 271, 281 | 319 | 400; 250 |
-| a release of the ontology | did not fit | did not fit | 490 | not ended | 600; 400 |
+| a release of the ontology | did not fit | did not fit | 490 | **over 600** | 600; 400 |
 | a machine is lost in the run | 804 | | 366 | | 600; 400 |
 | the two nights after that | | | 365, 340 | | |
 | nights in a row that fitted | 3 | 1 | 7 of 7 | | 7 |
@@ -99,6 +99,10 @@ Half of the tail was our own doing: the eleven slowest senders were those whose 
 It was [no rebuild](moved-classes.md). But **in its second round of adding, nearly all reasoning processes took 2.7 to 3.3 GiB, where their share is 2.1,** and the kernel killed one. The next attempt did that round in 28 s.
 The killed one had 1.7 GiB when the round began, so the deletion may leave something behind (*guess*). One process of a first load also reached 3.3 GiB, and one of the last trial 3.4. None of this is mended.
 A second attempt of that night was ended for a slow machine, and each first load ended one to three to move work.
+
+**With 4751b5ca and seed 64, that night missed its bound.** The release and the deleting took as long as above, but the first round of adding took 298 s, for 50. The machines were given back in the next round, after over 600 s, so its answers were not compared.
+By then the reasoning processes had up to 2.8 GiB. Two busy machines were mostly unpacking and deserialising `algorithms::sets::Set`, in samples of 3 s. The cause is not known.
+Besides the seed and the machines, a5f68c70 lies between the two builds, and changed when hierarchies are asked. Time seed 64 with and without it first.
 
 ### The first load: c0592c01, 1,038 s
 | phase | s | half; 90%; last | reasoner % | node % | clients % | other % | stolen % | disk % | idle % | MiB sent; read; written | the last |
